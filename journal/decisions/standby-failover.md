@@ -54,7 +54,16 @@ in `FailoverSimulationTest` takes 0.89 s.
 
 ## Measured
 
-One run of `PROFILE=dev benchmarks/standby.sh 4KB 300`, on a machine with a load average of 200, so the latencies say little. A failover under that load
-failed none of 4,518 uploads, and the slowest took 3.5 s; without a standby the slowest took 1.0 s, and with one 2.6 s. Five samples of the
-lag reached 0.6 s for rows and 1.0 s for bytes. Seeding 7,474 objects took 23 s, with the starts of the polling commands. In virtual time,
-`FailoverSimulationTest` keeps every request below 3 s. Nothing is measured at 3,000 uploads a second or on a quiet machine.
+[The manual](../../docs/standby.md#figures) has the quiet machine's figures. Against the targets:
+
+- **Missed: 2 ms more at the upload p99.** The one clean pair differs by 6 ms, and by 2 at the median. The standby's nodes share that machine's disk and
+  cores, so it is an upper bound. In virtual time the p99 is equal.
+- **Missed: 10,000 small objects a second,** by 1 to 10%. Their rows take 10 of the 12 s. Each object costs 1.1 ms of CPU in the standby's region and 0.4 ms in the
+  primary's. With one batch of 1,024 rows in flight, a shard sends at most 5,600 rows a second in virtual time, so here CPU or syncs limit it.
+- **Missed: 90% of the link.** 78% includes 2.4 s until the rows had arrived; without those it is 84%. The cause of the rest was not found.
+
+On four cores of a machine with a load average of 200, at 150 uploads a second, the longest request of a failover took 1.3 s; an earlier
+run at 300, before the shorter wait, took 3.5 s. At 400 a second, which saturated those cores, service after a loss took 55 and 62 s. In the first of those, 13 s passed before the
+command's first call, and the printed time was 3.4 s before the loss. In every run with lost objects, their size equalled the bytes still awaited.
+
+A seed of `failsOverUnderAllFaults` once never ended. The simulated operator kept repeating an `add` whose answer was lost, after a failover had promoted that standby.

@@ -35,6 +35,11 @@ record StandbyOperator(SimulatedCluster cluster, String bucketName) {
 
   /** Repeats the command until it succeeds, since the node that runs it may crash. */
   CompletableFuture<Void> addStandby(String region) {
+    if (getPrimary().getHomeRegion().equals(region)) {
+      // An attempt without an answer has added the standby, and a failover has promoted it since.
+      cluster.invariants.standbys.watchStandby(cluster.getNewestSnapshot(), getPrimary());
+      return completedFuture(null);
+    }
     var added = new CompletableFuture<Void>();
     if (!cluster.listProcesses().isEmpty()) {
       cluster
