@@ -35,7 +35,7 @@ Each case ran once, on the commit of its time, unless noted.
 | | `recover` of 5 former by 5 later actions, in unversioned, versioned and suspended buckets | No later write or marker was undone, and no destroyed version returned |
 | Resume | All disks of the primary, or of the standby, restored from copies; then a move | The standby froze, or was seeded again; right keys and bytes |
 | Standby's repair | All its replica files deleted and its nodes restarted; then a move | It copied them again; right bytes in two runs |
-| Detours | Cut, flapping and one-way links, killed forwarders and leader, a restart and a removed node during a cut | 0 violations in 2,649 operations. A backlog drained under both one-way cuts. |
+| Detours | Cut, flapping and one-way links, killed forwarders and leader, a restart and a removed node during a cut | 0 violations in 5,321 operations of two runs. A backlog drained under both one-way cuts. |
 | Pushed reads | Cold distant reads of 49 KiB to 6 MiB, with a killed pusher, a paused cache or home node, and a one-way partition | All 1,008 were right |
 | Reused files | SIGKILL of all nodes while short replicas held files of 120 MB under their open names | All 93 objects; `fsck --verify` was clean |
 | Journals | SIGKILL of the nearby region, or of all nodes, under 64 writers, once with full disks | All 3,717 acknowledged objects of two runs, before and after the queue was bounded; `fsck --verify` was clean |
@@ -46,7 +46,9 @@ Each case ran once, on the commit of its time, unless noted.
 
 The tester read every change of an existing test that removed a line, except in benchmarks and the simulation's shared fixtures. None became weaker. Four tests of page lookups
 during a download were deleted with that behaviour. `FilePoolTest` follows the pool's age limit from 20 to 30 s. `EncryptionSimulationTest` was wrong: it demanded
-that every upload completes, with an expiry of 60 s and clocks minutes apart. It now has the default expiry, and the same faults.
+that every upload completes, with an expiry of 60 s and clocks minutes apart. It now has the default expiry, and the same faults. Two other corrections are
+sound: the burst's model now refuses an append to a deleted replica, as `ReplicaStore` does, and the simulated operator no longer repeats
+the addition of a standby that a failover has promoted.
 
 ## Wrong guesses
 
