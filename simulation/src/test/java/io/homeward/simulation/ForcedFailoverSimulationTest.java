@@ -19,6 +19,7 @@ import io.homeward.shard.client.standby.StandbyInspector;
 import io.homeward.shard.client.standby.StandbyReport;
 import io.homeward.shard.state.ChangeQueues;
 import io.homeward.storage.StorageMethods;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -280,6 +281,23 @@ class ForcedFailoverSimulationTest {
     assertThat(await(operator.readLostWrites(operator.getProcess("fra"), /* recovers= */ true)))
         .containsExactly("missed RECOVERED");
     await(operator.readObject("usw", "missed"));
+  }
+
+  @Test
+  @KnownBug(failureMessage = "the promotion")
+  void promotesAStandbyThatTheMapLeaderCannotReach() {
+    cluster.consensus.electLeader(
+        ClusterSnapshot.MAP_GROUP_ID, cluster.listNodes("sin").getFirst().self.getId());
+    cluster.dropRules.add(
+        message ->
+            !cluster.getRegion(message.sourceNodeId()).equals("usw")
+                && !cluster.getRegion(message.targetNodeId()).equals("usw")
+                && cluster.createIsolation("sin").test(message));
+    cluster.timeline.runFor(Duration.ofSeconds(5));
+    await(requestFailover());
+    cluster.timeline.runFor(Duration.ofMinutes(1));
+
+    assertThat(operator.getPrimary().getHomeRegion()).as("the promotion").isEqualTo("fra");
   }
 
   /** No bytes cross a link, so the standby gets only rows. */
