@@ -104,3 +104,6 @@ The cost without a fault, of all 15 nodes in one run each, against the same buil
 
 `DetourIT` with 20 faults found no violation in 7,545 operations. 16 uploads got a 503 within 3 s, seven seconds after the first
 switch and before the next fault, at a load average above 300. The cause was not found; a stall of the shared disk would fit.
+A second run had 99 such answers and no violation. There the index leaders' processes stalled for up to 600 ms, and clients in
+`sin` and `fra` failed too, so the CPUs were short. Both times the JVMs were cold and had just switched; the share of the
+new tunnels' handshakes was not measured.
