@@ -114,3 +114,9 @@ In a profile on another machine, MD5 took 1.3 of 26 ms, all copies in user space
 | `-XX:+UseTransparentHugePages`, 20 KB at 3,000/s | The nearby loops took 2.2 cores against 2.3, which is within the noise. |
 | `gateway.append_interval: 4ms` at 10,000/s | 1.72 and 1.75 ms against 1.71 and 1.77, while the disk stalled. |
 | Passing large frames on without their copy | Not built: the copy is 0.35 ms of the 26. |
+
+## A test that the surplus broke
+
+`StorageFaultIT` once measured 1.54 home bytes per object byte, against its limit of 1.4. The excess of 5.9 MB equals the surplus of two replicas of 0.2 MB in reused
+files of 3.2 MB, and eight repetitions showed such free files at that point; the failed run's files were gone. The test summed the replicas once, and ignored free files.
+It now counts those too, and waits until the sum is within the same limits. So a home can use more than 1.4 for 30 s after a deletion, up to an eighth of its free space.

@@ -114,15 +114,22 @@ class StorageFaultIT {
 
     waitForRepair();
 
+    // A node keeps deleted replicas' blocks for 30 s, in free files and after a new replica's end.
+    waitUntil(
+        "the home's overhead to be at most 1.4",
+        () -> assertThat((double) sumHomeFileBytes() / objectBytes).isBetween(8.0 / 6, 1.4));
+    System.out.println("Home bytes per object byte: " + (double) sumHomeFileBytes() / objectBytes);
+    assertObjectsReadable("sin");
+  }
+
+  private long sumHomeFileBytes() throws IOException {
     long fileBytes = 0;
     for (String nodeName : CLUSTER.listNodeNames("sin")) {
-      for (Path file : replicaFiles.listFiles(nodeName, "{replica,open}-*")) {
+      for (Path file : replicaFiles.listFiles(nodeName, "{replica,open,free}-*")) {
         fileBytes += Files.size(file);
       }
     }
-    System.out.println("Home bytes per object byte: " + (double) fileBytes / objectBytes);
-    assertThat((double) fileBytes / objectBytes).isBetween(8.0 / 6, 1.4);
-    assertObjectsReadable("sin");
+    return fileBytes;
   }
 
   @Test
