@@ -118,5 +118,6 @@ In a profile on another machine, MD5 took 1.3 of 26 ms, all copies in user space
 ## A test that the surplus broke
 
 `StorageFaultIT` once measured 1.54 home bytes per object byte, against its limit of 1.4. The excess of 5.9 MB equals the surplus of two replicas of 0.2 MB in reused
-files of 3.2 MB, and eight repetitions showed such free files at that point; the failed run's files were gone. The test summed the replicas once, and ignored free files.
-It now counts those too, and waits until the sum is within the same limits. So a home can use more than 1.4 for 30 s after a deletion, up to an eighth of its free space.
+files of 3.2 MB, and eight repetitions showed such free files at that point; the failed run's files were gone. The test summed the files once, during their documented retention.
+Our first replacement also counted free files, and waited for up to 3 minutes. A second reader, a model, found it weaker: its first wait emptied the pool, and so removed the trigger.
+It now asserts the limit at once for sealed files, and within 45 s with the open ones. The reader also saw that all three streams of the failed run were rewritten, so the test does not always measure a streamed layout.

@@ -4,6 +4,7 @@ import static io.homeward.integration.harness.TestCluster.waitUntil;
 import static io.homeward.integration.storage.ReplicaFiles.getNodeNames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.homeward.bench.BenchTarget;
@@ -12,7 +13,9 @@ import io.homeward.bench.workload.WorkloadOptions;
 import io.homeward.integration.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -114,18 +117,24 @@ class StorageFaultIT {
 
     waitForRepair();
 
-    // A node keeps deleted replicas' blocks for 30 s, in free files and after a new replica's end.
-    waitUntil(
-        "the home's overhead to be at most 1.4",
-        () -> assertThat((double) sumHomeFileBytes() / objectBytes).isBetween(8.0 / 6, 1.4));
-    System.out.println("Home bytes per object byte: " + (double) sumHomeFileBytes() / objectBytes);
+    assertThat((double) sumHomeFileBytes("replica-*") / objectBytes).isLessThanOrEqualTo(1.4);
+    // A replica in a reused file keeps the surplus, and its open name, for up to 30 s.
+    await()
+        .atMost(Duration.ofSeconds(45))
+        .ignoreException(NoSuchFileException.class)
+        .untilAsserted(
+            () -> {
+              double ratio = (double) sumHomeFileBytes("{replica,open}-*") / objectBytes;
+              assertThat(ratio).isBetween(8.0 / 6, 1.4);
+              System.out.println("Home bytes per object byte: " + ratio);
+            });
     assertObjectsReadable("sin");
   }
 
-  private long sumHomeFileBytes() throws IOException {
+  private long sumHomeFileBytes(String glob) throws IOException {
     long fileBytes = 0;
     for (String nodeName : CLUSTER.listNodeNames("sin")) {
-      for (Path file : replicaFiles.listFiles(nodeName, "{replica,open,free}-*")) {
+      for (Path file : replicaFiles.listFiles(nodeName, glob)) {
         fileBytes += Files.size(file);
       }
     }
