@@ -336,12 +336,17 @@ async function checkDrainTime(page) {
 async function checkCopyProgress(page) {
   runDevCommand("link", "usw", "sin", "--bandwidth", "20Mbps");
   try {
-    await writer.send(new PutObjectCommand({ Bucket, Key: "slow", Body: Buffer.alloc(40e6) }));
-    await page.waitForResponse(
-      async (response) =>
-        response.url().includes("/api/status") &&
-        (await response.json()).regions?.usw.copied_bytes > 0,
-    );
+    const showsProgress = async (response) => {
+      if (!response.url().includes("/api/status")) return false;
+      const region = (await response.json()).regions?.usw;
+      console.log(`pending_bytes=${region?.pending_bytes} copied_bytes=${region?.copied_bytes}`);
+      return region?.copied_bytes > 0;
+    };
+    // The copy can begin during the upload, so the wait begins before it.
+    await Promise.all([
+      page.waitForResponse(showsProgress),
+      writer.send(new PutObjectCommand({ Bucket, Key: "slow", Body: Buffer.alloc(40e6) })),
+    ]);
   } finally {
     runDevCommand("link", "usw", "sin", "--bandwidth", "1Gbps");
   }

@@ -107,3 +107,8 @@ switch and before the next fault, at a load average above 300. The cause was not
 A second run had 99 such answers and no violation. There the index leaders' processes stalled for up to 600 ms, and clients in
 `sin` and `fra` failed too, so the CPUs were short. Both times the JVMs were cold and had just switched; the share of the
 new tunnels' handshakes was not measured.
+
+## At 6,000 uploads/s
+
+One run on a quiet machine, in memory, failed no request. The longest waits were 1,061 ms for a cut in both directions, 1,042 ms for flaps, and 2,008 ms for a cut
+towards home, although repeated responses no longer count. The p50 was 325 ms in the interval of the cut, and 651 ms in the next. We did not look for the cause.
