@@ -5,5 +5,5 @@ copy of the home's disks were unreadable after its restore. `lost-keys` listed a
 
 **Cause.** Their bytes were not home when the copy was taken, so the copy lacked them. The guide did not say to wait.
 
-**Fix.** [The guide](../../docs/power-cut.md#restoring-a-copy-of-the-disks) says to take the copy while `pending_bytes` is 0.
+**Fix.** [The guide](../../docs/recovery.md#restoring-a-backup) says to take the copy while `pending_bytes` is 0.
 Only the text changed, so there is no test.

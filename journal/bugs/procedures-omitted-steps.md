@@ -7,7 +7,7 @@ For a lost node, the manual ran `node remove-lost` before adding a node, althoug
 
 **Cause.** The documents were incomplete. The system behaved as designed.
 
-**Fix.** [The restore](../../docs/power-cut.md) includes `cluster.json`, and [a lost node](../../docs/operations.md#a-lost-node)
+**Fix.** [The restore](../../docs/recovery.md) includes `cluster.json`, and [a lost node](../../docs/operations.md#a-lost-node)
 is replaced before it is removed.
 
 **Test.** None, because only documents changed.

@@ -8,7 +8,7 @@ index nodes never joined, and all 40 objects got 503.
 **Cause.** The procedure assumed that another region keeps the current map. With one region, the restored map
 is the only one. It lists the removed nodes as its voters, and does not know their successors.
 
-**Fix.** `docs/power-cut.md` now restores and starts the removed nodes in that case. The code is unchanged.
+**Fix.** `docs/recovery.md` now restores and starts the removed nodes in that case. The code is unchanged.
 
 **Test.** `ImportedReplicaTest.restoredFormerVotersResumeWithoutAnImportIfTheirSuccessorsAreEmpty` follows the procedure
 for one group. A run of the new procedure on 13 processes returned all 40 objects.

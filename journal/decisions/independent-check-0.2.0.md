@@ -7,7 +7,7 @@ returned no wrong or stale data, and lost none within its promises. One time lim
 ## Promises
 
 They come from the requirements, and from [guarantees](../../docs/guarantees.md),
-[operations](../../docs/operations.md), [power cuts](../../docs/power-cut.md),
+[operations](../../docs/operations.md), [power cuts](../../docs/recovery.md),
 [relocation](../../docs/relocation.md) and [overload](../../docs/overload.md).
 
 | Promise | Result |
