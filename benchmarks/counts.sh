@@ -1,6 +1,7 @@
 # shellcheck shell=bash
 # Counts the work of server processes. Unlike their CPU time, the counts hardly depend on what else
 # the machine does. Switches, system calls and syncs need perf and the right to trace.
+# Tracing slows the processes, so set PERF=false to compare their CPU time with that of a peer.
 
 readonly PERF_EVENTS=context-switches,raw_syscalls:sys_enter,syscalls:sys_enter_fsync,syscalls:sys_enter_fdatasync
 
@@ -40,7 +41,7 @@ start_counts() {
   list_device_totals "$directory" >>"$directory/totals-before"
   : >"$directory/perf-counts"
   perf_pid=
-  if perf stat --event "$PERF_EVENTS" true &>/dev/null; then
+  if [[ ${PERF:-} != false ]] && perf stat --event "$PERF_EVENTS" true &>/dev/null; then
     # perf ends by itself when the processes do.
     env --default-signal=INT perf stat --field-separator ' ' --event "$PERF_EVENTS" \
       --output "$directory/perf-counts" --pid "$*" &

@@ -125,6 +125,39 @@ measure_uploads() {
     + "server CPU per upload: \($cpu / .total_upload_count * 1000 | round / 1000) ms"' "$result_file"
 }
 
+# Usage: measure_reads SCRATCH_DIRECTORY OPERATION RATE OBJECT_COUNT SIZE REGION TARGET_OPTION...
+# The same for reads. The first call for a count and a size uploads the objects. REGION may be empty.
+measure_reads() {
+  local directory=$1 operation=$2 rate=$3 marker=$1/filled-$4-$5 region=$6 start_millis cpu_millis request_count
+  local options=(--objects "$4" --size "$5" "${@:7}")
+  if [[ ! -e $marker ]]; then
+    "$homeward" bench read --fill "${options[@]}"
+    touch "$marker"
+    # The last extents are closed and coded.
+    [[ -z ${cluster_directory:-} ]] || sleep 10
+  fi
+  options+=(--operation "$operation" --rate "$rate" --threads 4 ${region:+--region "$region"})
+  "$homeward" bench read "${options[@]}" --warm-up 0 --duration "${WARM_UP:-20s}" >/dev/null
+  start_counts "$directory" "${server_pids[@]}"
+  start_millis=$(get_cpu_millis "${server_pids[@]}")
+  "$homeward" bench read "${options[@]}" --warm-up 4s --duration "${DURATION:-30s}" >"$directory/result"
+  cpu_millis=$(($(get_cpu_millis "${server_pids[@]}") - start_millis))
+  sed '1d; $d' "$directory/result"
+  # The four seconds in which the client opens its connections count for CPU only.
+  request_count=$(tail -n 1 "$directory/result" |
+    jq --arg name "${operation,,}" '(.operations[$name] | .count - .failure_count) * (1 + 4 / .duration_s)')
+  print_counts "$directory" "$request_count" "${server_pids[@]}"
+  echo "server CPU per request: $(jq -n "$cpu_millis / $request_count * 1000 | round / 1000") ms"
+}
+
+# Prints the CPU time that the processes in the array server_pids take without a load.
+measure_idle_cpu() {
+  local start_millis
+  start_millis=$(get_cpu_millis "${server_pids[@]}")
+  sleep 4
+  echo "idle cluster: $((($(get_cpu_millis "${server_pids[@]}") - start_millis) / 4)) ms of CPU per second"
+}
+
 # Builds the module $1 for a benchmark among its test classes. Sets the array java_command, and
 # creates $data_directory, which is deleted when the script ends.
 prepare_module_benchmark() {

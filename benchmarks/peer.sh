@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Usage: benchmarks/peer.sh minio|seaweedfs BENCH_OPTION...
+# Usage: benchmarks/peer.sh minio|seaweedfs "SIZE RATE"|"OPERATION RATE [OBJECT_COUNT SIZE]"...
 #
-# Measures another store as main-job.sh measures Homeward, but in one region and without TLS. Both
-# are set to survive two disk losses and to sync each write. Needs "minio" or "weed" on the PATH
-# (conda-forge: minio-server, seaweedfs), curl, ip, unshare, and for SeaweedFS a file system with
-# chattr +S. The servers and the load run in a network namespace of their own.
+# Measures another store as upload-cost.sh and read-cost.sh measure Homeward, but in one region and
+# without TLS. Both are set to survive two disk losses and to sync each write. Needs "minio" or "weed"
+# on the PATH (conda-forge: minio-server, seaweedfs), curl, ip, unshare, and for SeaweedFS tmpfs or a
+# file system with chattr +S. The servers and the load run in a network namespace of their own.
 set -euo pipefail
 # shellcheck source=benchmarks/lib.sh
 source "$(dirname "$0")/lib.sh"
@@ -50,7 +50,7 @@ start_seaweedfs() {
   local node master=$host:$port filer=$host:$((port + 4))
   mkdir "$directory"/{master,filer,volume1,volume2,volume3}
   # SeaweedFS does not sync S3 writes by itself.
-  chattr +S "$directory"/{filer,volume?}
+  [[ $(stat --file-system --format %T "$directory") == tmpfs ]] || chattr +S "$directory"/{filer,volume?}
   jq -n '{identities: [{name: "benchmark", actions: ["Admin"], credentials:
     [{accessKey: env.AWS_ACCESS_KEY_ID, secretKey: env.AWS_SECRET_ACCESS_KEY}]}]}' >"$directory/s3.json"
   start_server weed master -ip="$host" -port="$port" -mdir=master -peers=none -telemetry=false \
@@ -91,4 +91,16 @@ for endpoint in "${endpoints[@]}"; do
 done
 # SeaweedFS answers 500 while it creates its first volumes.
 "$homeward" bench "${endpoints[@]/#/--endpoint=}" --size 20KB --warm-up 0 --duration 6s >/dev/null || true
-measure_uploads "$directory" true "${endpoints[@]/#/--endpoint=}" "$@"
+for load; do
+  read -r size_or_operation rate object_count size <<<"$load"
+  echo "== $load"
+  # A rate above the capacity shows in its count of failures, and the other loads still run.
+  if [[ $size_or_operation =~ ^(GET|HEAD|LIST)$ ]]; then
+    measure_reads "$directory" "$size_or_operation" "$rate" "${object_count:-100000}" "${size:-20KB}" '' \
+      "${endpoints[@]/#/--endpoint=}" || true
+  else
+    measure_uploads "$directory" true "${endpoints[@]/#/--endpoint=}" --size "$size_or_operation" --rate "$rate" \
+      --read-fraction 0 --timeout 5s || true
+  fi
+done
+measure_idle_cpu

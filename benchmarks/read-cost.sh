@@ -13,30 +13,10 @@ print_help_if_requested "${1:---help}"
 
 start_cluster --regions sin,usw --home-nodes 8 --index-nodes 5 --link-bandwidth 5Gbps
 mapfile -t server_pids < <(list_node_pids)
-declare -A filled_datasets
 for load; do
   read -r operation rate region object_count size <<<"$load"
-  dataset=(--objects "${object_count:-100000}" --size "${size:-20KB}")
-  if [[ -z ${filled_datasets[${dataset[*]}]:-} ]]; then
-    run_homeward bench read --fill "${dataset[@]}"
-    filled_datasets[${dataset[*]}]=true
-    # The last extents are closed and coded.
-    sleep 10
-  fi
   echo "== $load"
-  options=("${dataset[@]}" --operation "$operation" --rate "$rate" --region "$region" --threads 4)
-  run_homeward bench read "${options[@]}" --warm-up 0 --duration "${WARM_UP:-20s}" >/dev/null
-  start_counts "$cluster_directory" "${server_pids[@]}"
-  start_millis=$(get_cpu_millis "${server_pids[@]}")
-  run_homeward bench read "${options[@]}" --warm-up 4s --duration "${DURATION:-30s}" >"$cluster_directory/result"
-  cpu_millis=$(($(get_cpu_millis "${server_pids[@]}") - start_millis))
-  sed '1d; $d' "$cluster_directory/result"
-  # The four seconds in which the client opens its connections count for CPU only.
-  request_count=$(tail -n 1 "$cluster_directory/result" |
-    jq --arg name "${operation,,}" '(.operations[$name] | .count - .failure_count) * (1 + 4 / .duration_s)')
-  print_counts "$cluster_directory" "$request_count" "${server_pids[@]}"
-  echo "server CPU per request: $(jq -n "$cpu_millis / $request_count * 1000 | round / 1000") ms"
+  measure_reads "$cluster_directory" "$operation" "$rate" "${object_count:-100000}" "${size:-20KB}" "$region" \
+    --dir "$cluster_directory"
 done
-start_millis=$(get_cpu_millis "${server_pids[@]}")
-sleep 4
-echo "idle cluster: $((($(get_cpu_millis "${server_pids[@]}") - start_millis) / 4)) ms of CPU per second"
+measure_idle_cpu
