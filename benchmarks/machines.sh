@@ -15,13 +15,14 @@
 # Copy the bundle to every machine, and start "run" on all of them with the same phases. INDEX is
 # the machine's line, from 0. A PHASE is "UPLOADS_PER_SECOND SECONDS [BENCH_OPTION...]", with the
 # rate of all load machines together; at rate 0 the backlog drains. The first WARM_UP_SECONDS (5) of
-# a phase, at most half of it, are not measured. The node stops after the last phase, and its data is
+# a phase with uploads, at most half of it, are not measured. The node stops after the last phase, and its data is
 # deleted. Clocks must agree.
 # Variables: ROUND_TRIP (180ms), HOMEWARD_JAVA_OPTIONS, and PHASE_COMMAND, which runs on this
 # machine beside each phase with the measured seconds in $1. The report includes its output.
 # node-faults.sh is such a command. A node starts again after SIGTERM, but not after SIGKILL.
 #
-# "report" takes the output directories of all machines, and prints each phase's results.
+# "report" takes the output directories of all machines, and prints each phase's results and where
+# its time went. The machines need Python 3 and xz, and exchange UDP echoes on port 8999.
 set -euo pipefail
 export AWS_EC2_METADATA_DISABLED=true
 
@@ -36,7 +37,7 @@ prepare_bundle() {
   tar -xzf "$archive" -C "$bundle/homeward" --strip-components 1
   rm "$archive"
   cp "$0" "$bundle/machines.sh"
-  cp "$script_directory/node-faults.sh" "$bundle/"
+  cp "$script_directory"/{node-faults.sh,sample_machine.py} "$bundle/"
   awk 'NF { sub(/\r$/, ""); print $1, $2, $3 }' "$host_list" >"$bundle/hosts"
   {
     echo "home_region: $(awk '{ print $2; exit }' "$bundle/hosts")"
@@ -135,8 +136,10 @@ sample_node() {
 run_phase() {
   local prefix=$1 start=$2 rate=$3 warm_up_seconds=${WARM_UP_SECONDS:-5} seconds load_count first last
   ((warm_up_seconds <= $4 / 2)) || warm_up_seconds=$(($4 / 2))
+  [[ $rate != 0 ]] || warm_up_seconds=0
   seconds=$(($4 - warm_up_seconds))
   echo "${*:3}" >"$prefix.name"
+  echo "$((start + warm_up_seconds)) $((start + $4))" >"$prefix.times"
   shift 4
   sleep_until $((start - JVM_START_SECONDS))
   if [[ $roles == *load* && $rate != 0 ]]; then
@@ -174,6 +177,7 @@ stop_machine() {
     kill -KILL -- "-$pid" 2>/dev/null || true
   done
   wait 2>/dev/null
+  xz -1 --force "$samples_file"
   rm -rf "$work_directory"
 }
 
@@ -192,6 +196,7 @@ run_machine() {
   read -r _ region roles < <(sed -n "$((index + 1))p" "$script_directory/hosts")
   mkdir -p "$2" "$output_directory"
   work_directory=$(mktemp -d "$2/homeward-benchmark.XXXXXX")
+  samples_file=$output_directory/samples.jsonl
   shift 3
   # Each background job gets a process group, so that its children end with it.
   set -m
@@ -206,6 +211,9 @@ run_machine() {
     admin_endpoint=$(query_cluster ".nodes[] | select(.name == \"n$index\") | .admin_endpoint")
     run_server "$work_directory/cluster/nodes/n$index/node.yaml" >"$output_directory/server.log" 2>&1 &
   fi
+  echo "n$index $region $roles" >"$output_directory/machine"
+  python3 "$script_directory/sample_machine.py" "$script_directory/hosts" "$index" "$pid_file" \
+    "$work_directory/cluster/ca.crt" ${admin_endpoint:+"$admin_endpoint"} >"$samples_file" &
   if ((index == 0)); then
     start_cluster >"$output_directory/start.log"
   fi
@@ -250,6 +258,8 @@ print_report() {
       <(find "$@" -name "$phase.last.metrics" -exec cat {} +)
     find "$@" -name "$phase.command.log" -exec cat {} +
   done
+  echo "==== Where the time went"
+  python3 "$script_directory/time_report.py" "$@"
 }
 
 case ${1:-}:$# in
