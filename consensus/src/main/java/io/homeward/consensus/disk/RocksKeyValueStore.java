@@ -2,6 +2,7 @@ package io.homeward.consensus.disk;
 
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.consensus.store.EntryCursor;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueCursor;
@@ -10,6 +11,7 @@ import io.homeward.consensus.store.KeyValueStore;
 import io.homeward.consensus.store.Keys;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +56,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   private static final int MIN_PREFETCHED_SEEK_COUNT = 32;
 
   private static final double MAX_SCAN_FLUSHES_PER_SECOND = 0.1;
+  private static final Duration SNAPSHOT_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final RateLimiter scanFlushes = RateLimiter.create(MAX_SCAN_FLUSHES_PER_SECOND);
   private final EmptyRanges emptyRanges = new EmptyRanges();
@@ -214,16 +217,33 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
       users.register();
     }
     try (FlushOptions flush = new FlushOptions().setWaitForFlush(true)) {
+      // A compaction keeps every row that a snapshot can read.
+      awaitEarlierSnapshots();
       database.compactRange(database.getDefaultColumnFamily(), null, null, erasureOptions);
       // The manifest names the first and last key of the replaced tables until the next flush.
       database.put(writeOptions, ERASURE_TIME_KEY, Longs.toByteArray(nowMillis));
       database.flush(flush);
+      // A cursor keeps the replaced tables from being deleted.
+      awaitEarlierSnapshots();
     } catch (RocksDBException e) {
       if (!erasureOptions.canceled()) {
         throw reportFailure(e);
       }
     } finally {
       users.arriveAndDeregister();
+    }
+  }
+
+  /** Blocks until every snapshot that precedes the latest write is closed. */
+  private void awaitEarlierSnapshots() throws RocksDBException {
+    long latestSequence = database.getLatestSequenceNumber();
+    while (true) {
+      // The property is 0 without a snapshot.
+      long oldestSequence = database.getLongProperty("rocksdb.oldest-snapshot-sequence");
+      if (oldestSequence == 0 || oldestSequence >= latestSequence) {
+        return;
+      }
+      Uninterruptibles.sleepUninterruptibly(SNAPSHOT_POLL_INTERVAL);
     }
   }
 

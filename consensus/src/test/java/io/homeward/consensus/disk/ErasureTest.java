@@ -11,13 +11,16 @@ import io.homeward.consensus.store.KeyValueBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Deleted entries and rows leave the files. */
 class ErasureTest {
   private static final String SECRET = "q8vnc04mzx7tkd1h";
+  private static final Duration QUERY_DURATION = Duration.ofSeconds(1);
 
   @TempDir Path directory;
 
@@ -55,6 +58,34 @@ class ErasureTest {
       rows.createCheckpoint(directory.resolve("second"));
 
       assertThat(listFilesWithSecret()).as("files with the deleted key").isEmpty();
+    }
+  }
+
+  /** A query's snapshot is opened before it waits in the queue of the read threads. */
+  @Test
+  void aDeletedRowLeavesTheTablesAlthoughAnEarlierSnapshotIsOpen() throws Exception {
+    byte[] key = SECRET.getBytes(ISO_8859_1);
+    try (var node = new NodeDisk(directory, ConsensusSettings.DEFAULTS);
+        RocksKeyValueStore rows = node.openGroup(1, _ -> {}).openRows()) {
+      KeyValueBatch put = rows.createBatch();
+      put.put(key, new byte[1]);
+      rows.write(put);
+      var erasure =
+          new FutureTask<>(
+              () -> {
+                node.eraseDeletedRows(rows, 1);
+                return listFilesWithSecret();
+              });
+
+      try (var snapshot = rows.openSnapshot()) {
+        KeyValueBatch delete = rows.createBatch();
+        delete.delete(key);
+        rows.write(delete);
+        Thread.ofPlatform().start(erasure).join(QUERY_DURATION);
+        assertThat(snapshot.get(key)).isNotNull();
+      }
+
+      assertThat(erasure.get()).as("files with the deleted key").isEmpty();
     }
   }
 
