@@ -249,6 +249,11 @@ class EncryptionIT {
                     .getClientWithoutRetries("usw-1")
                     .getObjectAsBytes(each -> each.bucket(BUCKET).key("new")))
         .withMessageContaining("encryption.master_key_file lacks");
+    // No erasure reaches a node's log, so the warning of a 503 must not name the object.
+    TestCluster.waitUntil(
+        "the warning",
+        () -> assertThat(CLUSTER.readLog("usw-1")).contains("encryption.master_key_file lacks"));
+    assertThat(CLUSTER.readLog("usw-1")).doesNotContainPattern(BUCKET + "\\W+new");
     assertThat(listFilesContaining(getDataDirectories(), oldKey)).isEmpty();
 
     waitForKeyWarning(".* is missing on .*usw-1.*");

@@ -7,6 +7,7 @@ import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.RequestBody;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
+import io.homeward.s3.wire.UriEncoding;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.HexFormat;
 import java.util.List;
@@ -111,5 +112,12 @@ public final class RequestTrace {
   /** Returns the method and the percent-encoded path, which are safe to log. */
   String describeRequest() {
     return request == null ? "unparsed request" : request.toString();
+  }
+
+  /** Returns the operation and the bucket, for the node's log, which no erasure reaches. */
+  String describeWithoutKey() {
+    return request == null
+        ? describeRequest()
+        : getOperationName() + " bucket=" + UriEncoding.encodeComponent(request.bucketName());
   }
 }

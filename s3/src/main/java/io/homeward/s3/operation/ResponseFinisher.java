@@ -92,7 +92,10 @@ public final class ResponseFinisher {
           .addKeyValue("request_id", requestId)
           .addKeyValue("status", response.status().code())
           .addKeyValue("duration_ms", TimeUnit.NANOSECONDS.toMillis(elapsedNanos))
-          .log("{} {}", trace.describeRequest(), exception == null ? "" : describe(exception));
+          .log(
+              "{} {}",
+              LOG.isDebugEnabled() ? trace.describeRequest() : trace.describeWithoutKey(),
+              exception == null ? "" : describe(exception));
     }
     if (accessLog.isEmpty()) {
       return response;
