@@ -24,7 +24,10 @@ A bucket must change its home without losing a write, while gateways have outdat
   have no vote. That rules out a quorum read of their logs. A voter instead compares map copies, and the promotion's 34 s start once a quorum has saved the attempt.
   - A restarted voter first fetches the newest copy that a majority of its region has. Without that, one empty disk would give a cut-off home its lease back.
   - While a voter moves, a quorum lacks at most two of the six hosts. Three of the new five could all have missed the move's end and the attempt.
-  - Not closed: a voter that has logged a move of voters, but applies nothing for 34 s while it answers calls, counts for the earlier placement.
+  - Both arguments had gaps, which [two stale reads](../bugs/forced-failover-stale-lease.md) showed.
+- **The standby's region also finishes a forced attempt.** With only the link between the two homes cut, a map leader in the primary's region found the standby unreachable after
+  34 s and reopened the primary, at every attempt. Now the leader of the standby's first shard runs the same wait, and a finisher that cannot reach the standby reopens only 15 s later.
+  That also covers an election in the standby's home at the wrong moment. Moving the map's leadership instead would have needed a rule in the balancer, and an election while clients wait.
 - **It is checked once, before the request.** The promise concerns requests that begin after the promotion, and a request begins before its check.
 - **The former primary keeps its queue.** Removing the subscriber would have released the held ranges, which the new primary awaits.
 - **Pending extents are found by asking every storage node.** They keep each pending extent's placement for interim repair anyway, so awaited rows need no hints.

@@ -40,10 +40,12 @@ import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.DiskUsage;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.ShardControl;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeReport;
 import io.homeward.protocol.cluster.NodeState;
@@ -133,7 +135,7 @@ public final class ClusterNode implements AutoCloseable {
     versionCollector = new MapVersionCollector(copy, view, trust, transfers, client);
 
     gossip = new MapGossip(self, copy, transfers, environment, health, client, server);
-    leases = new LeaseProtocol(self.getRegion(), view, gossip, versionCollector, client, server);
+    leases = new LeaseProtocol(self, view, gossip, versionCollector, client, server);
     topology = new Topology(view, updater, health);
     announcer =
         new NodeAnnouncer(self, environment.signer().getIdentity(), view, topology, client, server);
@@ -144,7 +146,7 @@ public final class ClusterNode implements AutoCloseable {
         copy.addListener(
             scheduler, snapshot -> raiseFormatVersion.accept(snapshot.featureVersion())));
     raiseFormatVersion.accept(copy.getSnapshot().featureVersion());
-    groups = new LocalGroups(copy, view, topology);
+    groups = new LocalGroups(copy, view, topology, leases);
     failedReplicas = new FailedReplicas(groups);
     orphanedLogEraser = new OrphanedLogEraser(self.getId(), view, groups, groupHost);
     reachability = new InboundReachability(self.getId(), view, client, server);
@@ -235,6 +237,7 @@ public final class ClusterNode implements AutoCloseable {
                 tasks.startUnlessRunning("renew the lease of buckets", leases::renewLease);
                 tasks.startUnlessRunning("erase orphaned logs", orphanedLogEraser::eraseDueLogs);
               }
+              finishForcedFailovers(failover);
               groups.confirmNewShards();
               groups.reconcileLedGroups();
               balancer.balanceLeaders();
@@ -252,6 +255,21 @@ public final class ClusterNode implements AutoCloseable {
         standbys,
         failover,
         new NotificationTargets(updater));
+  }
+
+  /** The map's leader may not reach a standby, so its home's first shard leader takes part. */
+  private void finishForcedFailovers(StandbyFailover failover) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    for (Bucket bucket : Standbys.listPrimaries(snapshot, self.getRegion())) {
+      if (bucket.getSettings().getStandby().getIsFailoverForced()
+          && snapshot.getShards(self.getRegion()).stream()
+              .limit(1)
+              .anyMatch(shard -> groups.getLedGroupIds().contains(shard.getId()))) {
+        tasks.startUnlessRunning(
+            "finish the forced failover of bucket=" + bucket.getName(),
+            () -> failover.finishAttempt(bucket));
+      }
+    }
   }
 
   public int getNodeId() {

@@ -143,6 +143,16 @@ final class EventHistories {
         expectations.containsKey(feed), "I10: an event is invented: %s was never written", feed);
   }
 
+  /** Returns a key once for each backfill that has delivered it to {@code targetId}. */
+  List<String> listBackfilledKeys(long targetId) {
+    return deliveries.entrySet().stream()
+        .filter(entry -> entry.getKey().targetId() == targetId)
+        .flatMap(entry -> entry.getValue().values().stream())
+        .filter(row -> row.getCause() == ChangeCause.CHANGE_CAUSE_BACKFILL)
+        .map(ChangeRow::getKey)
+        .toList();
+  }
+
   /** Call it while no write runs, and every subscriber is attached and up to date. */
   void checkDeliveries(Function<ObjectKey, LookupResult> lookUp) {
     expectations.forEach(

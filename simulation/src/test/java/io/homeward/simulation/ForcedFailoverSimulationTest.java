@@ -3,6 +3,9 @@ package io.homeward.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.homeward.cluster.ClusterMethods;
+import io.homeward.cluster.bucket.StandbyFailover;
+import io.homeward.cluster.notification.NotificationTargets;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.BucketLease;
 import io.homeward.cluster.view.ClusterSnapshot;
@@ -19,18 +22,30 @@ import io.homeward.shard.client.standby.StandbyInspector;
 import io.homeward.shard.client.standby.StandbyReport;
 import io.homeward.shard.state.ChangeQueues;
 import io.homeward.storage.StorageMethods;
-import io.homeward.testkit.KnownBug;
+import io.homeward.testkit.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A standby takes over from a primary that is destroyed, or only cut off. */
 class ForcedFailoverSimulationTest {
+  /** How far a backfill of events has come when the primary is lost. */
+  enum BackfillStage {
+    REQUESTED,
+    QUEUED,
+    DELIVERED
+  }
+
   private final SimulatedCluster cluster = SimulatedCluster.createThreeHomes(FeatureVersion.LATEST);
   private final StandbyOperator operator = new StandbyOperator(cluster, TestMaps.BUCKET_NAME);
 
@@ -131,6 +146,49 @@ class ForcedFailoverSimulationTest {
   }
 
   @Test
+  void swapsOnceForTwoForcedCommandsAndRefusesToForceTheWayBack() {
+    Bucket former = operator.getPrimary();
+    long standbyId = former.getSettings().getStandby().getId();
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    cluster.timeline.runFor(Duration.ofSeconds(4));
+    operator.getProcess("usw").failover().forceFailover(TestMaps.BUCKET_NAME, standbyId);
+    forceFailover();
+    await(operator.putObject("fra", "copied"));
+
+    cluster.dropRules.clear();
+    cluster.timeline.runFor(Duration.ofSeconds(10));
+    StandbyFailover failover = operator.getProcess("sin").failover();
+    assertThat(await(failover.forceFailover(TestMaps.BUCKET_NAME, standbyId)).getId())
+        .isEqualTo(standbyId);
+    assertThatThrownBy(() -> await(failover.forceFailover(TestMaps.BUCKET_NAME, former.getId())))
+        .hasMessageContaining("can take over only after");
+    await(operator.readObject("sin", "copied"));
+  }
+
+  @Test
+  void namesAnEarlierTimeIfTheStandbyLosesCommitsDuringTheWait() {
+    Map<Integer, Integer> commitCounts = operator.countCommits("fra");
+    long writeMillis = operator.getProcess("fra").scheduler().getEpochMillis();
+    await(operator.putObject("sin", "rolled back"));
+    cluster.timeline.runFor(Duration.ofSeconds(3));
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    cluster.timeline.runFor(Duration.ofSeconds(4));
+    await(requestFailover());
+    cluster.timeline.runFor(Duration.ofSeconds(10));
+
+    operator.resumeHome("fra", SimulatedNode.DiskState.CURRENT, commitCounts);
+    cluster.timeline.runFor(Duration.ofSeconds(5));
+
+    assertThat(forceFailover().getSettings().getStandby().getAbandonment().getCompleteMillis())
+        .isBetween(writeMillis - 2000, writeMillis);
+    await(operator.readObject("usw", "copied"));
+    cluster.dropRules.clear();
+    cluster.timeline.runFor(Duration.ofSeconds(10));
+    assertThat(await(operator.readLostWrites(operator.getProcess("fra"), /* recovers= */ true)))
+        .containsExactly("rolled back RECOVERED");
+  }
+
+  @Test
   void needsTheRemovalOfTheHomeWhileTheStandbyIsSeeded() {
     cluster.dropRules.add(
         message ->
@@ -161,16 +219,8 @@ class ForcedFailoverSimulationTest {
 
   @Test
   void getsNoLeaseFromAVoterThatHasForgottenTheFailover() {
-    List<SimulatedNode> voters =
-        cluster.getNewestSnapshot().getMap().getMapPlacement().getVoterNodeIdsList().stream()
-            .map(cluster::getNode)
-            .toList();
-    assertThat(voters).filteredOn(node -> node.self.getRegion().equals("sin")).hasSize(2);
-    SimulatedNode voter =
-        voters.stream()
-            .filter(node -> node.self.getRegion().equals("usw"))
-            .findFirst()
-            .orElseThrow();
+    assertThat(listVoterIds("sin")).hasSize(2);
+    SimulatedNode voter = cluster.getNode(listVoterIds("usw").getFirst());
     Bucket former = operator.getPrimary();
     cluster.dropRules.add(cluster.createIsolation("sin"));
     cluster.timeline.runFor(Duration.ofSeconds(4));
@@ -183,14 +233,61 @@ class ForcedFailoverSimulationTest {
     voter.crash();
     IntPredicate isInside =
         nodeId -> nodeId == voter.self.getId() || cluster.getRegion(nodeId).equals("sin");
-    cluster.dropRules.set(
-        0,
-        message -> isInside.test(message.sourceNodeId()) != isInside.test(message.targetNodeId()));
+    cluster.dropRules.set(0, createPartition(isInside));
     voter.start(SimulatedNode.DiskState.EMPTY);
     cluster.timeline.runFor(BucketLease.EXPIRY_WAIT);
 
     assertThat(cluster.listNodes("sin"))
         .noneMatch(node -> BucketLease.isHeld(node.findProcess().view(), former.getId()));
+  }
+
+  @Test
+  void getsNoLeaseFromAVoterThatHasNotAppliedAMoveOfVoters() {
+    Bucket former = operator.getPrimary();
+    int voterId = listVoterIds("usw").getLast();
+    cluster.consensus.electLeader(ClusterSnapshot.MAP_GROUP_ID, listVoterIds("fra").getFirst());
+    cluster.consensus.setStalled(ClusterSnapshot.MAP_GROUP_ID, voterId, true);
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    cluster.dropRules.add(
+        message ->
+            message.isRequest()
+                && message.sourceNodeId() == voterId
+                && Set.of(ClusterMethods.ACCESS_MAP.name(), ClusterMethods.GET_MAP_COPY.name())
+                    .contains(message.methodName()));
+    // The map's leader replaces the voters of sin meanwhile.
+    cluster.timeline.runFor(Duration.ofSeconds(30));
+    await(requestFailover());
+    cluster.timeline.runFor(Duration.ofSeconds(45));
+
+    // With the voters of sin, it is a majority of the placement that sin knows.
+    cluster.dropRules.set(
+        0, createPartition(id -> id == voterId || cluster.getRegion(id).equals("sin")));
+    checkSingleServingHome(former);
+
+    cluster.consensus.setStalled(ClusterSnapshot.MAP_GROUP_ID, voterId, false);
+    checkFailoverWithout(former);
+  }
+
+  @Test
+  void getsNoLeaseFromAnEmptyVoterWhoseRegionHasMissedTheFailover() {
+    Bucket former = operator.getPrimary();
+    List<Integer> voterIds = listVoterIds("usw");
+    IntPredicate isInside = id -> !voterIds.contains(id) && !cluster.getRegion(id).equals("fra");
+    cluster.dropRules.add(createPartition(isInside));
+    cluster.timeline.runFor(Duration.ofSeconds(4));
+    await(requestFailover());
+    cluster.timeline.runFor(Duration.ofSeconds(45));
+
+    SimulatedNode voter = cluster.getNode(voterIds.getFirst());
+    voter.crash();
+    cluster.dropRules.set(0, createPartition(isInside.or(id -> id == voter.self.getId())));
+    // A restarted voter has no vote, so sin gets no leader.
+    cluster.consensus.setAvailable(ClusterSnapshot.MAP_GROUP_ID, false);
+    voter.start(SimulatedNode.DiskState.EMPTY);
+    checkSingleServingHome(former);
+
+    cluster.consensus.setAvailable(ClusterSnapshot.MAP_GROUP_ID, true);
+    checkFailoverWithout(former);
   }
 
   @Test
@@ -257,6 +354,40 @@ class ForcedFailoverSimulationTest {
     cluster.violations.throwIfAny();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void repeatsABackfillOfEventsUnlessItWasDelivered(BackfillStage stage) {
+    await(new EventWorkload(cluster).subscribe());
+    List<String> keys = List.of("copied", "only at home");
+    keys.forEach(key -> await(operator.putObject("sin", key)));
+    operator.waitForCatchUp();
+    cluster.areTargetsDown = stage != BackfillStage.DELIVERED;
+    if (stage == BackfillStage.REQUESTED) {
+      cluster.dropRules.add(cluster.createIsolation("sin"));
+      cluster.timeline.runFor(Duration.ofSeconds(4));
+    }
+    operator
+        .getProcess("fra")
+        .buckets()
+        .changeSettings(
+            TestMaps.BUCKET_NAME,
+            settings ->
+                NotificationTargets.reattachSubscriber(
+                    settings, SimulatedTargets.FLAKY_NAME, /* requestsBackfill= */ true));
+    cluster.timeline.runFor(Duration.ofSeconds(6));
+    cluster.invariants.recordRegionLoss("sin");
+    cluster.listNodes("sin").forEach(SimulatedNode::destroy);
+    cluster.areTargetsDown = false;
+
+    forceFailover();
+    cluster.timeline.runFor(Duration.ofSeconds(10));
+
+    assertThat(
+            cluster.invariants.events.listBackfilledKeys(
+                NotificationTargets.computeId(SimulatedTargets.FLAKY_NAME)))
+        .containsExactlyInAnyOrderElementsOf(keys);
+  }
+
   @Test
   void namesTheTimeAtWhichAStandbyWasDetached() {
     long outageMillis = operator.getProcess("fra").scheduler().getEpochMillis();
@@ -284,7 +415,6 @@ class ForcedFailoverSimulationTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "the promotion")
   void promotesAStandbyThatTheMapLeaderCannotReach() {
     cluster.consensus.electLeader(
         ClusterSnapshot.MAP_GROUP_ID, cluster.listNodes("sin").getFirst().self.getId());
@@ -298,6 +428,37 @@ class ForcedFailoverSimulationTest {
     cluster.timeline.runFor(Duration.ofMinutes(1));
 
     assertThat(operator.getPrimary().getHomeRegion()).as("the promotion").isEqualTo("fra");
+  }
+
+  private List<Integer> listVoterIds(String region) {
+    return cluster.getNewestSnapshot().getMap().getMapPlacement().getVoterNodeIdsList().stream()
+        .filter(nodeId -> cluster.getRegion(nodeId).equals(region))
+        .toList();
+  }
+
+  private static Predicate<Message> createPartition(IntPredicate isInside) {
+    return message ->
+        isInside.test(message.sourceNodeId()) != isInside.test(message.targetNodeId());
+  }
+
+  /** Gives {@code former} the time to renew its lease, and fails if it serves after a promotion. */
+  private void checkSingleServingHome(Bucket former) {
+    cluster.timeline.runFor(Duration.ofSeconds(20));
+    boolean isPromoted = operator.getPrimary().getId() != former.getId();
+    boolean isServed =
+        await(
+            new CheckedClient(cluster, operator.getProcess("sin"), former)
+                .readObject("copied", new ByteSelection.All())
+                .handle((_, failure) -> failure == null));
+    assertThat(isPromoted && isServed).as("sin has served a read after the promotion").isFalse();
+  }
+
+  /** The failover must end once only the region of {@code former} is cut off. */
+  private void checkFailoverWithout(Bucket former) {
+    cluster.dropRules.clear();
+    cluster.dropRules.add(cluster.createIsolation(former.getHomeRegion()));
+    forceFailover();
+    checkSingleServingHome(former);
   }
 
   /** No bytes cross a link, so the standby gets only rows. */

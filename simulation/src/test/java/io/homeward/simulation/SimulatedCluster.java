@@ -96,6 +96,9 @@ final class SimulatedCluster {
   /** Change it before the timeline runs. The nodes' clocks differ by more than its expiry. */
   IndexSettings indexSettings = SimulatedNode.INDEX_SETTINGS;
 
+  /** Whether every request to a notification target is lost. */
+  boolean areTargetsDown;
+
   private ClusterSnapshot newestSnapshot;
 
   static SimulatedCluster createThreeHomes(int featureVersion) {

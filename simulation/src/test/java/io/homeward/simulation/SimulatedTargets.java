@@ -28,7 +28,7 @@ record SimulatedTargets(SimulatedCluster cluster, Scheduler sender) implements E
         target.getName().equals(INTERMITTENT_NAME)
             && Duration.ofNanos(cluster.timeline.getNanoTime()).toSeconds() % 60 / 20 == 1;
     int fate = cluster.random.nextInt(20);
-    boolean isRequestLost = isDown || fate == 0;
+    boolean isRequestLost = isDown || cluster.areTargetsDown || fate == 0;
     Duration delay = Duration.ofMillis(cluster.random.nextInt(fate == 2 ? 2000 : 100));
     if (!isRequestLost) {
       cluster.timeline.schedule(

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Swaps a bucket and its standby without losing a write, in durable, numbered attempts. An attempt
@@ -44,6 +45,12 @@ public final class StandbyFailover {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration FENCE_POLL_INTERVAL = Duration.ofMillis(200);
+
+  /**
+   * How long a forced attempt waits for the standby after the leases have expired. A node in the
+   * standby's region, whose own wait began a little later, may finish it meanwhile.
+   */
+  private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(15);
 
   /** About two batches, which a standby that keeps up takes within that timeout. */
   private static final long MAX_QUEUED_CHANGE_COUNT = 2048;
@@ -103,7 +110,8 @@ public final class StandbyFailover {
 
   /**
    * Begins an attempt that swaps the homes even if the primary does not answer, unless one runs or
-   * {@code targetId} is the primary. The map's leader finishes it once every lease has expired.
+   * {@code targetId} is the primary. The map's leader, or the leader of the standby's first shard,
+   * finishes it once every lease has expired.
    */
   public CompletableFuture<Bucket> forceFailover(String name, long targetId) {
     return view.refresh()
@@ -146,8 +154,7 @@ public final class StandbyFailover {
         .thenCompose(
             outcome ->
                 outcome.isEmpty() && isForced
-                    ? shardControl
-                        .inspectStandby(bucket)
+                    ? awaitStandby(bucket, scheduler.getNanoTime() + STANDBY_TIMEOUT.toNanos())
                         .thenCompose(
                             progress ->
                                 endAttempt(
@@ -231,10 +238,7 @@ public final class StandbyFailover {
   }
 
   private void pollHandover(Bucket bucket, CompletableFuture<Optional<Handover>> handover) {
-    if (view.getSnapshot()
-        .findBucket(bucket.getId())
-        .filter(current -> getAttempt(current) == getAttempt(bucket))
-        .isEmpty()) {
+    if (hasEnded(bucket)) {
       // Another node has ended the attempt.
       handover.complete(Optional.empty());
     }
@@ -249,6 +253,27 @@ public final class StandbyFailover {
                 }
               });
     }
+  }
+
+  /** Repeats the inspection until the standby answers, the attempt ends or the deadline passes. */
+  private CompletableFuture<StandbyProgress> awaitStandby(Bucket bucket, long deadlineNanos) {
+    return shardControl
+        .inspectStandby(bucket)
+        .thenCompose(
+            progress ->
+                progress.state() != StandbyState.UNREACHABLE
+                        || hasEnded(bucket)
+                        || scheduler.getNanoTime() - deadlineNanos >= 0
+                    ? completedFuture(progress)
+                    : Futures.sleep(scheduler, FENCE_POLL_INTERVAL)
+                        .thenCompose(_ -> awaitStandby(bucket, deadlineNanos)));
+  }
+
+  private boolean hasEnded(Bucket closed) {
+    return view.getSnapshot()
+        .findBucket(closed.getId())
+        .filter(current -> getAttempt(current) == getAttempt(closed))
+        .isEmpty();
   }
 
   /** A checkpoint also proves that every shard of the primary has logged its need for a lease. */
@@ -328,12 +353,29 @@ public final class StandbyFailover {
     long nextNumber =
         Math.max(progress.highestSequence(), bucket.getSettings().getMinimumNumber())
             + LOST_NUMBER_COUNT;
-    swapHomes(
-            bucket,
-            new Handover(
-                nextNumber, scheduler.getEpochMillis(), /* backfillingSubscriberIds= */ Set.of()))
+    Set<Long> backfillingIds =
+        findUnfinishedBackfills(
+            bucket.getSettings(),
+            progress.checkpoint().orElse(StandbyCheckpoint.getDefaultInstance()));
+    swapHomes(bucket, new Handover(nextNumber, scheduler.getEpochMillis(), backfillingIds))
         .setAbandonment(abandonment);
     StandbyService.removeSubscriber(bucket.getSettingsBuilder());
+  }
+
+  /** Returns the subscribers with a backfill that {@code checkpoint} does not show as delivered. */
+  private static Set<Long> findUnfinishedBackfills(
+      BucketSettings settings, StandbyCheckpoint checkpoint) {
+    return settings.getSubscribersList().stream()
+        .filter(Subscriber::hasEvents)
+        .filter(
+            each ->
+                checkpoint.getBackfillingSubscriberIdsList().contains(each.getId())
+                    || (each.getRequestsBackfill()
+                        && checkpoint.getBackfilledAttachmentsBySubscriberIdOrDefault(
+                                each.getId(), 0)
+                            != each.getAttachment()))
+        .map(Subscriber::getId)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the former primary. */

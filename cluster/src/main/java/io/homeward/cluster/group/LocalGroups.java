@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.homeward.cluster.BackgroundTasks;
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.map.LeaseProtocol;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.topology.InitialVoters;
 import io.homeward.cluster.topology.Topology;
@@ -37,6 +38,7 @@ public final class LocalGroups implements GroupRegistry {
   private final MapCopy copy;
   private final ClusterView view;
   private final Topology topology;
+  private final LeaseProtocol leases;
   private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
   private final LeaderLoad leaderLoad = new LeaderLoad();
   private final BackgroundTasks tasks = new BackgroundTasks();
@@ -46,10 +48,11 @@ public final class LocalGroups implements GroupRegistry {
    */
   private volatile boolean hasRefreshedMap;
 
-  public LocalGroups(MapCopy copy, ClusterView view, Topology topology) {
+  public LocalGroups(MapCopy copy, ClusterView view, Topology topology, LeaseProtocol leases) {
     this.copy = copy;
     this.view = view;
     this.topology = topology;
+    this.leases = leases;
   }
 
   @Override
@@ -244,11 +247,27 @@ public final class LocalGroups implements GroupRegistry {
     // ids.
     boolean hasUnlistedVoter = !placement.getLeavingNodeIdsList().containsAll(leavingNodeIds);
     if (!matchesVoters(status.targetVoterNodeIds(), placement) && !hasUnlistedVoter) {
-      return group.setVoters(placement.getVoterNodeIdsList());
+      return groupId == ClusterSnapshot.MAP_GROUP_ID
+          ? setMapVoters(status, placement)
+          : group.setVoters(placement.getVoterNodeIdsList());
     }
     return Set.copyOf(leavingNodeIds).equals(Set.copyOf(placement.getLeavingNodeIdsList()))
         ? completedFuture(null)
         : topology.completeMoves(groupId, placement, leavingNodeIds).thenAccept(_ -> {});
+  }
+
+  /** Does nothing while the present voters could grant leases under an earlier placement. */
+  private CompletableFuture<Void> setMapVoters(GroupStatus status, GroupPlacement placement) {
+    return leases
+        .mayReplaceVoters(status.voterNodeIds())
+        .thenCompose(
+            mayReplace ->
+                callGroup(
+                    ClusterSnapshot.MAP_GROUP_ID,
+                    group ->
+                        mayReplace && group.getLeadership().term() == status.leadership().term()
+                            ? group.setVoters(placement.getVoterNodeIdsList())
+                            : completedFuture(null)));
   }
 
   /** Returns the group's voters that are known nodes, but no voters of {@code placement}. */

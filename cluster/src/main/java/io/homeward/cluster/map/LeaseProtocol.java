@@ -20,17 +20,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Obtains and grants the {@link BucketLease}, also while the map has no leader. A voter grants it
  * to a node whose map is not older than its own. A forced failover waits until a quorum has saved
- * its map, so every later lease comes with that map. Runs on the client's scheduler.
+ * its map, so every later lease comes with that map. A node with an earlier placement of the voters
+ * gets no quorum, because they change only after a majority of them has saved a later map. Runs on
+ * the client's scheduler.
  */
 public final class LeaseProtocol {
   private static final CallOptions OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(2));
 
-  private final String region;
+  private final Node self;
   private final MapGroupClient view;
   private final MapGossip gossip;
   private final MapVersionCollector versions;
@@ -44,13 +47,13 @@ public final class LeaseProtocol {
   private boolean mayGrant;
 
   public LeaseProtocol(
-      String region,
+      Node self,
       MapGroupClient view,
       MapGossip gossip,
       MapVersionCollector versions,
       RpcClient client,
       RpcServer server) {
-    this.region = region;
+    this.self = self;
     this.view = view;
     this.gossip = gossip;
     this.versions = versions;
@@ -60,29 +63,58 @@ public final class LeaseProtocol {
 
   /** Renews the lease, before any bucket needs it, where a failover can be forced. */
   public CompletableFuture<?> renewLease() {
-    ClusterSnapshot snapshot = view.getSnapshot();
-    if (view.isConfirmedWithin(BucketLease.RENEWAL_INTERVAL)
-        || !(MapSpread.isEnabled(snapshot)
-            || snapshot.getBuckets().stream().anyMatch(Standbys::hasStandby))) {
+    if (view.isConfirmedWithin(BucketLease.RENEWAL_INTERVAL) || !usesLeases(view.getSnapshot())) {
       return completedFuture(null);
     }
     return view.refresh().thenRun(() -> mayGrant = true).exceptionallyCompose(_ -> askVoters());
   }
 
-  /**
-   * Announces this node's map to all nodes, and returns whether a quorum has saved {@code version}.
-   */
+  /** Returns whether a quorum grants no lease to a map below {@code version} any longer. */
   public CompletableFuture<Boolean> isSavedByQuorum(long version) {
-    List<Node> nodes = view.getSnapshot().getNodes();
+    return listFencedNodeIds(version).thenApply(this::isQuorum);
+  }
+
+  /**
+   * Returns whether the map's group may replace some of its present {@code voterNodeIds}. A commit
+   * of the move does not suffice: a voter that has only logged it still grants leases to nodes with
+   * the earlier placement. Any thread may call.
+   */
+  public CompletableFuture<Boolean> mayReplaceVoters(List<Integer> voterNodeIds) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    return usesLeases(snapshot)
+        ? listFencedNodeIds(snapshot.getVersion())
+            .thenApply(
+                nodeIds ->
+                    2 * voterNodeIds.stream().filter(nodeIds::contains).count()
+                        > voterNodeIds.size())
+        : completedFuture(true);
+  }
+
+  private static boolean usesLeases(ClusterSnapshot snapshot) {
+    return MapSpread.isEnabled(snapshot)
+        || snapshot.getBuckets().stream().anyMatch(Standbys::hasStandby);
+  }
+
+  /**
+   * Announces this node's map to all nodes. Returns those that have saved {@code version} together
+   * with a majority of their region, from which they would get it back after the loss of a disk.
+   */
+  private CompletableFuture<List<Integer>> listFencedNodeIds(long version) {
+    ClusterSnapshot snapshot = view.getSnapshot();
     return versions
-        .listLaggingNodes(nodes, version)
+        .listLaggingNodes(snapshot.getNodes(), version)
         .thenApply(
             lagging ->
-                isQuorum(
-                    nodes.stream()
-                        .filter(node -> !lagging.contains(node))
-                        .map(Node::getId)
-                        .toList()));
+                snapshot.getRegionNames().stream()
+                    .flatMap(
+                        name -> {
+                          List<Node> nodes = snapshot.getNodes(name);
+                          List<Node> saved =
+                              nodes.stream().filter(node -> !lagging.contains(node)).toList();
+                          return 2 * saved.size() > nodes.size() ? saved.stream() : Stream.empty();
+                        })
+                    .map(Node::getId)
+                    .toList());
   }
 
   private CompletableFuture<Void> askVoters() {
@@ -129,15 +161,20 @@ public final class LeaseProtocol {
       survey =
           versions
               .installNewestCopy()
-              .thenAccept(
-                  answers ->
-                      mayGrant |=
-                          2
-                                  * answers.nodes().stream()
-                                      .filter(node -> node.getRegion().equals(region))
-                                      .count()
-                              > view.getSnapshot().getNodes(region).size());
+              .thenAccept(answers -> mayGrant |= coversRegion(answers.nodes()));
     }
     return completedFuture(UInt64Value.of(mayGrant ? view.getSnapshot().getVersion() : 0));
+  }
+
+  /** Returns whether every majority of the region has a node in {@code answered} besides this. */
+  private boolean coversRegion(List<Node> answered) {
+    List<Node> nodes = view.getSnapshot().getNodes(self.getRegion());
+    long unknownCount =
+        nodes.stream()
+            .map(Node::getId)
+            .filter(
+                id -> id == self.getId() || answered.stream().noneMatch(node -> node.getId() == id))
+            .count();
+    return 2 * unknownCount <= nodes.size() && !nodes.isEmpty();
   }
 }

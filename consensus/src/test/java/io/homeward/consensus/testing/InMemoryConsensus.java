@@ -101,6 +101,11 @@ public final class InMemoryConsensus {
     getLog(groupId).setAvailable(isAvailable);
   }
 
+  /** A stalled follower counts towards the quorum, but applies no entry. */
+  public void setStalled(int groupId, int nodeId, boolean isStalled) {
+    getLog(groupId).setStalled(nodeId, isStalled);
+  }
+
   /** Returns the number of commands that a group has committed. */
   public int getCommitCount(int groupId) {
     return getLog(groupId).getCommittedEntries().size();

@@ -17,9 +17,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ final class InMemoryLog {
   private final List<Entry> committedEntries = new ArrayList<>();
   private final Queue<Proposal> proposals = new ArrayDeque<>();
   private final Map<Integer, InMemoryReplica<?, ?>> replicas = new TreeMap<>();
+  private final Set<Integer> stalledNodeIds = new HashSet<>();
   private LogLineage storedLineage = LogLineage.getDefaultInstance();
   private long resumeCount;
   private long term;
@@ -94,6 +97,14 @@ final class InMemoryLog {
       electIfLeaderless();
     } else {
       deposeLeader();
+    }
+  }
+
+  void setStalled(int nodeId, boolean isStalled) {
+    if (isStalled) {
+      stalledNodeIds.add(nodeId);
+    } else {
+      stalledNodeIds.remove(nodeId);
     }
   }
 
@@ -182,7 +193,10 @@ final class InMemoryLog {
         belief.isLeader()
             && belief.term() != term
             && scheduler.getNanoTime() - termStartNanos < DEPOSITION_NOTICE_DELAY.toNanos();
-    return leaderNodeId != Leadership.NO_LEADER && areConnected(leaderNodeId, nodeId) && !isUnaware;
+    return leaderNodeId != Leadership.NO_LEADER
+        && areConnected(leaderNodeId, nodeId)
+        && !isUnaware
+        && !stalledNodeIds.contains(nodeId);
   }
 
   List<Entry> getCommittedEntries() {

@@ -279,7 +279,9 @@ final class ChangeLog {
       }
     }
     subscription.setBackfillCursor(page.nextCursor());
-    if (page.nextCursor().isEmpty() && !subscriber.hasEvents()) {
+    if (subscriber.hasEvents()) {
+      subscription.setBackfillSequence(subscription.getLastSequence());
+    } else if (page.nextCursor().isEmpty()) {
       appendRow(
           batch,
           subscription,

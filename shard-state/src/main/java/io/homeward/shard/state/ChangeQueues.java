@@ -14,8 +14,16 @@ public final class ChangeQueues {
   private ChangeQueues() {}
 
   public static List<Subscription> listSubscriptions(KeyValueReader store) {
+    return readSubscriptions(store, RowKeys.createKey(RowKeys.SUBSCRIPTION));
+  }
+
+  static List<Subscription> listSubscriptions(KeyValueReader store, long bucketId) {
+    return readSubscriptions(store, RowKeys.createKey(RowKeys.SUBSCRIPTION, bucketId));
+  }
+
+  private static List<Subscription> readSubscriptions(KeyValueReader store, byte[] prefix) {
     List<Subscription> subscriptions = new ArrayList<>();
-    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.SUBSCRIPTION))) {
+    try (var cursor = store.openPrefixCursor(prefix)) {
       for (; cursor.isValid(); cursor.next()) {
         subscriptions.add(Rows.parseRow(Subscription.parser(), cursor.getValue()));
       }

@@ -2,12 +2,14 @@ package io.homeward.shard.state;
 
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.cluster.StandbyBucket;
+import io.homeward.protocol.cluster.Subscriber;
 import io.homeward.protocol.index.ExportedVersions;
 import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.SourceShardState;
 import io.homeward.protocol.index.SourceStateRequest;
 import io.homeward.protocol.index.StandbyQuery;
 import io.homeward.protocol.index.StandbyQueryResult;
+import io.homeward.protocol.index.Subscription;
 import io.homeward.protocol.index.VersionCopy;
 import io.homeward.protocol.index.VersionDigest;
 import io.homeward.protocol.index.VersionDigests;
@@ -52,15 +54,9 @@ final class StandbyQueries {
             .setNextNumber(NumberAllocator.readNextNumber(store))
             .setDeletedDateMillis(ModificationDates.readBucketMillis(store, bucketId))
             .setIsDiverged(standby.hasAbandonment());
-    if (standby.getFailoverAttempt() != 0) {
-      ChangeQueues.listSubscriptions(store).stream()
-          .filter(
-              each ->
-                  each.getBucketId() == bucketId
-                      && each.getSubscriber().hasEvents()
-                      && !each.getBackfillCursor().isEmpty())
-          .forEach(each -> state.addBackfillingSubscriberIds(each.getSubscriber().getId()));
-    }
+    ChangeQueues.listSubscriptions(store, bucketId).stream()
+        .filter(each -> each.getSubscriber().hasEvents())
+        .forEach(each -> describeBackfill(each, state));
     ChangeQueues.findSubscription(store, new SubscriptionId(bucketId, request.getSubscriberId()))
         .ifPresent(
             subscription ->
@@ -74,6 +70,18 @@ final class StandbyQueries {
                         request.getPositionsList().stream()
                             .anyMatch(new StandbySnapshot(store, subscription)::isDiverged)));
     return state.build();
+  }
+
+  private static void describeBackfill(Subscription subscription, SourceShardState.Builder state) {
+    Subscriber subscriber = subscription.getSubscriber();
+    if (!subscription.getBackfillCursor().isEmpty()) {
+      state.addBackfillingSubscriberIds(subscriber.getId());
+    } else if (subscriber.getRequestsBackfill()
+        && !subscription.getIsRemoved()
+        && ChangeQueues.isAttached(subscription)
+        && subscription.getAcknowledgedSequence() >= subscription.getBackfillSequence()) {
+      state.putBackfilledAttachmentsBySubscriberId(subscriber.getId(), subscriber.getAttachment());
+    }
   }
 
   private static VersionDigests scanDigests(KeyValueReader store, StandbyQuery query) {

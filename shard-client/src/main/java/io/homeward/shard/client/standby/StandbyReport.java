@@ -1,5 +1,6 @@
 package io.homeward.shard.client.standby;
 
+import com.google.common.collect.Maps;
 import io.homeward.cluster.view.StandbyProgress;
 import io.homeward.cluster.view.StandbyState;
 import io.homeward.protocol.index.SourceShardState;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -84,7 +86,17 @@ public record StandbyReport(
         (shardId, source) ->
             checkpoint.putSequencesBySourceShardId(
                 shardId, source.getSubscription().getLastSequence()));
-    return checkpoint.build();
+    sourcesByShardId.values().stream()
+        .map(SourceShardState::getBackfilledAttachmentsBySubscriberIdMap)
+        .reduce((first, second) -> Maps.difference(first, second).entriesInCommon())
+        .ifPresent(checkpoint::putAllBackfilledAttachmentsBySubscriberId);
+    return checkpoint.addAllBackfillingSubscriberIds(collectBackfillingSubscriberIds()).build();
+  }
+
+  private Set<Long> collectBackfillingSubscriberIds() {
+    return sourcesByShardId.values().stream()
+        .flatMap(source -> source.getBackfillingSubscriberIdsList().stream())
+        .collect(Collectors.toSet());
   }
 
   public boolean hasReached(StandbyCheckpoint checkpoint) {
@@ -173,9 +185,7 @@ public record StandbyReport(
                 new StandbyProgress.Handover(
                     findMaximum(SourceShardState::getNextNumber),
                     findMaximum(SourceShardState::getDeletedDateMillis),
-                    sourcesByShardId.values().stream()
-                        .flatMap(source -> source.getBackfillingSubscriberIdsList().stream())
-                        .collect(Collectors.toSet())))
+                    collectBackfillingSubscriberIds()))
             : Optional.empty(),
         standbyShards.stream()
             .flatMap(shard -> shard.getRow().getPositionsBySourceShardIdMap().values().stream())
