@@ -10,7 +10,6 @@ import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.RequestKind;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.object.ObjectInfo;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +56,6 @@ class BackpressureTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "uploads that start although the first one takes all free space")
   void countsAdmittedBytesThatAreNotOnDiskYet() {
     fixture.setFillRatio(0.89);
 
@@ -68,6 +66,16 @@ class BackpressureTest {
     assertThat(uploads.getLast())
         .as("uploads that start although the first one takes all free space")
         .isCompletedExceptionally();
+  }
+
+  @Test
+  void admitsUploadOnceTheReservationOfAStalledOneHasExpired() {
+    fixture.setFillRatio(0.89);
+    assertThat(fixture.beginUpload("stalled", 500 << 20)).isCompleted();
+
+    fixture.scheduler.runFor(Duration.ofSeconds(6));
+
+    assertThat(fixture.beginUpload("next", LARGE_SIZE)).isCompleted();
   }
 
   @Test

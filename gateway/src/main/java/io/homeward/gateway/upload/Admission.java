@@ -76,7 +76,7 @@ final class Admission {
           new ObjectStoreException(Reason.SLOW_DOWN, "The gateway's upload buffers are full."));
     }
     if (region.getFillRatio() <= getSoftWatermark(priority)) {
-      return CompletableFuture.completedFuture(null);
+      return reserveSpace(region, priority, size);
     }
     long nowNanos = context.getNanoTime();
     long maxDelayNanos = settings.maxAdmissionDelay().toNanos();
@@ -89,19 +89,41 @@ final class Admission {
         (long) Math.min((double) maxDelayNanos, 1e9 * size / getBytesPerSecond(region, priority));
     nextStartNanos.put(priority, nowNanos + delayNanos + costNanos);
     if (delayNanos == 0) {
-      return CompletableFuture.completedFuture(null);
+      return reserveSpace(region, priority, size);
     }
     metrics.delayedUploads().increment();
     return Futures.sleep(context.getScheduler(), Duration.ofNanos(delayNanos))
-        .thenCompose(_ -> admitDelayedUpload(region, priority));
+        .thenCompose(
+            _ -> {
+              region.refreshIfDue(context.getNanoTime());
+              return reserveSpace(region, priority, size);
+            });
   }
 
-  /** The queues of all event loops together can hold more than the space that is left. */
-  private CompletableFuture<Void> admitDelayedUpload(RegionStatus region, Priority priority) {
-    region.refreshIfDue(context.getNanoTime());
-    return region.getFillRatio() >= priority.hardWatermark
-        ? refuseUpload(Failures.createDisksFull(region.getName(), region.getFillRatio()))
-        : CompletableFuture.completedFuture(null);
+  /**
+   * The queues of all event loops together can hold more than the space that is left, so an upload
+   * starts only within its node's share. It reserves at most its first window, since it sees the
+   * fill ratio again before it sends more.
+   */
+  private CompletableFuture<Void> reserveSpace(RegionStatus region, Priority priority, long size) {
+    double maxReservedBytes =
+        region.getFillRatio() <= getSoftWatermark(priority)
+            ? Double.POSITIVE_INFINITY
+            : getNodeShareBytes(region, priority);
+    boolean hasSpace =
+        priority == Priority.SMALL_UPLOAD
+            ? maxReservedBytes > 0
+            : context
+                .memory()
+                .space()
+                .tryReserveBytes(
+                    region.getName(),
+                    Math.min(size, UploadBody.LOCAL_WINDOW_BYTES),
+                    maxReservedBytes,
+                    context.getNanoTime());
+    return hasSpace
+        ? CompletableFuture.completedFuture(null)
+        : refuseUpload(Failures.createDisksFull(region.getName(), region.getFillRatio()));
   }
 
   /**
@@ -136,13 +158,19 @@ final class Admission {
 
   /** Returns this gateway's share: unlimited at the soft watermark, and 0 at the hard one. */
   private double getBytesPerSecond(RegionStatus region, Priority priority) {
-    double remainingRatio = priority.hardWatermark - region.getFillRatio();
-    double remainingBytes = remainingRatio * region.getCapacityBytes() / RegionStatus.COPY_COUNT;
     double progress =
         (region.getFillRatio() - getSoftWatermark(priority))
             / (priority.hardWatermark - getSoftWatermark(priority));
-    int gatewayCount = Math.max(1, region.getGatewayNodes().size()) * context.loopCount();
-    return remainingBytes / (FILL_HORIZON_SECONDS * progress) / gatewayCount;
+    return getNodeShareBytes(region, priority)
+        / (FILL_HORIZON_SECONDS * progress)
+        / context.loopCount();
+  }
+
+  /** Returns this node's share of the space that is left below the hard watermark. */
+  private static double getNodeShareBytes(RegionStatus region, Priority priority) {
+    double remainingRatio = priority.hardWatermark - region.getFillRatio();
+    double remainingBytes = remainingRatio * region.getCapacityBytes() / RegionStatus.COPY_COUNT;
+    return remainingBytes / Math.max(1, region.getGatewayNodes().size());
   }
 
   private CompletableFuture<Void> refuseUpload(ObjectStoreException failure) {

@@ -48,7 +48,7 @@ final class UploadBody implements Chunk.Listener {
   private static final int MAX_LAST_CHUNK_BYTES = 3 * MIN_CODED_CHUNK_BYTES;
 
   private static final int MIN_CHUNK_BYTES = 4 << 10;
-  private static final int LOCAL_WINDOW_BYTES = 5 << 20;
+  static final int LOCAL_WINDOW_BYTES = 5 << 20;
 
   /** Covers the bandwidth-delay product of a long link. */
   private static final int REMOTE_WINDOW_BYTES = 24 << 20;
