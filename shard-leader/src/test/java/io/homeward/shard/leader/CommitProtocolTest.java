@@ -77,6 +77,30 @@ class CommitProtocolTest {
     assertThat(timePut()).isLessThan(ROUND_TRIP.plusMillis(700));
   }
 
+  /** Like a killed process, the leader drops datagrams, and has a successor after 150 ms. */
+  @Test
+  void commitsWithinTwoRoundTripsAndTheHedgeMarginAfterLeaderFailsUnderLoad() {
+    int leaderNodeId = cluster.consensus.getLeaderNodeId(shardId);
+    scheduler.schedule(
+        Duration.ofMillis(500),
+        () -> cluster.processes.get(leaderNodeId).pause(Duration.ofMinutes(1)));
+    scheduler.schedule(Duration.ofMillis(650), () -> cluster.consensus.electLeader(shardId, 5));
+
+    List<CompletableFuture<Duration>> waits = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      long startNanos = scheduler.getNanoTime();
+      waits.add(
+          client
+              .startPut(client.createPut("key", "value"))
+              .answer()
+              .thenApply(_ -> Duration.ofNanos(scheduler.getNanoTime() - startNanos)));
+      scheduler.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(Collections.max(scheduler.await(Futures.collectAll(waits))))
+        .isLessThan(ROUND_TRIP.multipliedBy(2).plusMillis(70));
+  }
+
   @Test
   void commitsSoonAfterEachOfSeveralLeaderPauses() {
     for (int i = 0; i < 6; i++) {

@@ -156,7 +156,10 @@ final class ShardCall {
       timedAttemptCount++;
       sendAttempt();
     } else {
-      scheduleAttempt(RETRY_DELAY_NANOS);
+      scheduleAttempt(
+          isRelayed
+              ? RETRY_DELAY_NANOS
+              : route.getNanosUntilSilent(holderNodeId, /* isRelayed= */ false, nowNanos));
     }
   }
 }

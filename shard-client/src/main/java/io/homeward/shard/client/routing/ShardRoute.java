@@ -177,8 +177,7 @@ final class ShardRoute {
    * would.
    */
   boolean tryHedge(int nodeId, boolean isRelayed, long nowNanos) {
-    Long answerNanos = answerNanosByNodeId.get(nodeId);
-    if ((answerNanos == null || nowNanos - answerNanos > SILENCE_NANOS)
+    if (getNanosUntilSilent(nodeId, isRelayed, nowNanos) == 0
         && (!isRelayed || clock.getSilenceNanos(nowNanos) <= SILENCE_NANOS)) {
       return true;
     }
@@ -187,6 +186,21 @@ final class ShardRoute {
     }
     hedgeBudget.recordHedge();
     return true;
+  }
+
+  /**
+   * Returns when {@code nodeId} counts as silent unless it answers, or 0 if it does already. A
+   * leader is silent once it has answered nothing for the margin of the hedge delay. That is when
+   * the first of its unanswered requests is late, and the margin grows with an overload's jitter.
+   */
+  long getNanosUntilSilent(int nodeId, boolean isRelayed, long nowNanos) {
+    Long answerNanos = answerNanosByNodeId.get(nodeId);
+    long marginNanos = latency.getHedgeDelayNanos() - latency.getMeanNanos();
+    long silenceNanos =
+        isRelayed
+            ? SILENCE_NANOS
+            : Math.clamp(marginNanos, MIN_HEDGE_MARGIN.toNanos(), SILENCE_NANOS);
+    return answerNanos == null ? 0 : Math.max(0, answerNanos + silenceNanos - nowNanos);
   }
 
   void observeLatency(long sentNanos, long receivedNanos) {
