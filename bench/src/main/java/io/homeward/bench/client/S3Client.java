@@ -3,6 +3,7 @@ package io.homeward.bench.client;
 import com.google.common.base.Throwables;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.homeward.bench.BenchTarget;
 import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
@@ -17,6 +18,7 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -39,11 +41,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An S3 client on one event loop that never retries. A request takes an idle connection or opens
- * one, and waits for the next of either while connecting takes too much time or too many ports. Any
+ * one, and waits for the next of either while connecting takes too much time, ports or files. Any
  * thread may call it. Its futures complete on the event loop and never fail.
  */
 public final class S3Client {
-  private static final int MAX_CONNECTION_COUNT = 20_000;
+  /** Leaves file descriptors to the JVM and the event loops. */
+  private static final long MAX_CONNECTION_COUNT =
+      ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+          ? system.getMaxFileDescriptorCount() / 10 * 9
+          : Long.MAX_VALUE;
+
   private static final long MAX_IDLE_NANOS = Duration.ofSeconds(10).toNanos();
 
   /**
@@ -63,7 +70,7 @@ public final class S3Client {
 
   private record UnsentRequest(Exchange exchange, S3Request request, long queuedNanos) {}
 
-  private final int maxEndpointConnectionCount;
+  private final int clientCount;
   private final Multiset<URI> connectedEndpoints = HashMultiset.create();
   private final BenchTarget target;
   private final EventLoopScheduler scheduler;
@@ -84,7 +91,7 @@ public final class S3Client {
   /** Creates one of {@code clientCount} clients that share the machine's ports. */
   public S3Client(
       BenchTarget target, EventLoopScheduler scheduler, Duration timeout, int clientCount) {
-    maxEndpointConnectionCount = MAX_ENDPOINT_CONNECTION_COUNT / clientCount;
+    this.clientCount = clientCount;
     this.target = target;
     this.scheduler = scheduler;
     this.timeout = timeout;
@@ -114,7 +121,8 @@ public final class S3Client {
     while (!isConnectScheduled) {
       Optional<URI> next =
           unsentRequests.keySet().stream()
-              .filter(endpoint -> connectedEndpoints.count(endpoint) < maxEndpointConnectionCount)
+              .filter(
+                  endpoint -> connectedEndpoints.count(endpoint) < getMaxEndpointConnectionCount())
               .findFirst();
       if (next.isEmpty()) {
         return;
@@ -131,16 +139,19 @@ public final class S3Client {
         return;
       }
       UnsentRequest unsent = takeUnsentRequest(next.get());
-      if (connections.size() >= MAX_CONNECTION_COUNT) {
-        unsent.exchange().finish(S3Response.NOT_SENT, "too many connections");
-      } else {
-        connect(next.get(), unsent.exchange(), unsent.request());
-        nextConnectNanos =
-            Math.max(nextConnectNanos, nowNanos - CONNECT_BURST_NANOS)
-                + CONNECT_TIME_FACTOR
-                    * Math.min(System.nanoTime() - nowNanos, MAX_CONNECT_COST_NANOS);
-      }
+      connect(next.get(), unsent.exchange(), unsent.request());
+      nextConnectNanos =
+          Math.max(nextConnectNanos, nowNanos - CONNECT_BURST_NANOS)
+              + CONNECT_TIME_FACTOR
+                  * Math.min(System.nanoTime() - nowNanos, MAX_CONNECT_COST_NANOS);
     }
+  }
+
+  /** The endpoints that this client has called share its file descriptors equally. */
+  private long getMaxEndpointConnectionCount() {
+    long processCount =
+        Math.min(MAX_ENDPOINT_CONNECTION_COUNT, MAX_CONNECTION_COUNT / idleConnections.size());
+    return Math.max(1, processCount / clientCount);
   }
 
   private void checkTimeouts() {
