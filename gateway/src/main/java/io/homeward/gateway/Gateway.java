@@ -185,12 +185,21 @@ public final class Gateway implements ObjectStore {
   @Override
   public CompletableFuture<RequestPermit> admitRequest(
       String accessKeyId, String bucketName, RequestKind kind) {
-    ClusterSnapshot snapshot = context.clusterView().getSnapshot();
-    // The id is not verified yet, and invented ones must not get shares of their own.
-    return admission.admitRequest(
-        snapshot.findAccessKey(accessKeyId).isPresent() ? accessKeyId : "",
-        snapshot.findBucket(bucketName).map(Bucket::getHomeRegion).orElse(""),
-        kind);
+    return admission.admitRequest(accessKeyId, findHomeRegion(bucketName), kind);
+  }
+
+  @Override
+  public boolean isShedding() {
+    return admission.isShedding();
+  }
+
+  @Override
+  public boolean tryShedRequest(String accessKeyId, String bucketName, RequestKind kind) {
+    return admission.tryShedRequest(accessKeyId, findHomeRegion(bucketName), kind);
+  }
+
+  private String findHomeRegion(String bucketName) {
+    return findCachedBucket(bucketName).map(Bucket::getHomeRegion).orElse("");
   }
 
   @Override

@@ -29,11 +29,20 @@ import java.util.function.Consumer;
  */
 public interface ObjectStore {
   /**
-   * Completes when a request may start, or fails with {@code SLOW_DOWN}. {@code accessKeyId} is not
-   * verified yet, and is empty for an anonymous request. The bucket need not exist.
+   * Completes when a request may start, or fails with {@code SLOW_DOWN}. {@code accessKeyId} is
+   * empty for an anonymous request. The bucket need not exist.
    */
   CompletableFuture<RequestPermit> admitRequest(
       String accessKeyId, String bucketName, RequestKind kind);
+
+  /** Returns false if {@link #tryShedRequest} would return false for every request. */
+  boolean isShedding();
+
+  /**
+   * Counts a refusal and returns true if {@link #admitRequest} would fail at once. It admits
+   * nothing, so {@code accessKeyId} need not be verified.
+   */
+  boolean tryShedRequest(String accessKeyId, String bucketName, RequestKind kind);
 
   /**
    * Returns the access key, or empty if a linearizable read of the cluster map does not have it.

@@ -63,6 +63,12 @@ public final class ObjectStoreException extends RuntimeException {
     return Optional.ofNullable(deleteMarker);
   }
 
+  /** Returns the failure of a request that is shed. */
+  public static ObjectStoreException createOverloadRefusal() {
+    return new ObjectStoreException(
+        Reason.SLOW_DOWN, "The store is overloaded, and this access key is above its share.");
+  }
+
   public Reason getReason() {
     return reason;
   }

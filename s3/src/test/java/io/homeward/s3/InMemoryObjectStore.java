@@ -80,6 +80,10 @@ final class InMemoryObjectStore implements ObjectStore {
   volatile boolean isAccessWithdrawnInShards;
 
   final Set<RequestKind> refusedKinds = ConcurrentHashMap.newKeySet();
+
+  /** Their small writes are shed before the signature check. */
+  final Set<String> shedAccessKeyIds = ConcurrentHashMap.newKeySet();
+
   final AtomicInteger listPartsCallCount = new AtomicInteger();
   final AtomicLong writtenByteCount = new AtomicLong();
   final AtomicLong readByteCount = new AtomicLong();
@@ -201,6 +205,16 @@ final class InMemoryObjectStore implements ObjectStore {
     }
     permitCount.incrementAndGet();
     return requestAdmission.thenApply(_ -> permitCount::decrementAndGet);
+  }
+
+  @Override
+  public boolean isShedding() {
+    return !shedAccessKeyIds.isEmpty();
+  }
+
+  @Override
+  public boolean tryShedRequest(String accessKeyId, String bucketName, RequestKind kind) {
+    return kind == RequestKind.WRITE && shedAccessKeyIds.contains(accessKeyId);
   }
 
   @Override

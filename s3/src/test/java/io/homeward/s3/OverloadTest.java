@@ -3,6 +3,7 @@ package io.homeward.s3;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import io.homeward.objectapi.RequestKind;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -13,7 +14,9 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,6 +24,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OverloadTest {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
@@ -133,6 +138,52 @@ class OverloadTest {
     server.store.refusedKinds.clear();
     connection.write(upload);
     connection.readResponse().assertStatus(200);
+  }
+
+  @Test
+  void shedsPipelinedUploadsInOrderAndNeverReadsTheirBodiesAsRequests() throws IOException {
+    server.store.putObject("k", new byte[1000]);
+    server.store.shedAccessKeyIds.add("ROOT");
+    byte[] deletion = server.createRequest("DELETE", "/clips/k").encode();
+    byte[] upload = server.createRequest("PUT", "/clips/k").setBody(deletion).encode();
+    byte[] longUpload = server.createRequest("PUT", "/clips/k").setBody(new byte[500_000]).encode();
+    byte[] download = server.createRequest("GET", "/clips/k").encode();
+    RawConnection connection = server.connect();
+    connections.add(connection);
+
+    connection.write(Bytes.concat(upload, longUpload, upload, download));
+
+    Set<String> requestIds = new HashSet<>();
+    for (int i = 0; i < 3; i++) {
+      RawResponse refusal = connection.readResponse().assertError(503, "SlowDown");
+      String requestId = refusal.getElementText("RequestId");
+      refusal.assertHeader("x-amz-request-id", requestId).assertHeader("retry-after", "1");
+      requestIds.add(requestId);
+    }
+    assertThat(requestIds).hasSize(3);
+    assertThat(connection.readResponse().assertStatus(200).body()).hasSize(1000);
+    assertThat(server.meters.get("homeward.s3.requests").tag("status", "503").timer().count())
+        .isEqualTo(3);
+  }
+
+  @Test
+  void shedsNoRequestOfAnotherAccessKey() {
+    server.store.shedAccessKeyIds.add("OTHER");
+
+    server.createRequest("PUT", "/clips/k").setBody("x").send().assertStatus(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"origin, https://example.com", "connection, close"})
+  void leavesRequestThatNeedsOtherResponseHeadersToAdmission(String name, String value) {
+    server.store.shedAccessKeyIds.add("ROOT");
+
+    server
+        .createRequest("PUT", "/clips/k")
+        .setUnsignedHeader(name, value)
+        .setBody("x")
+        .send()
+        .assertStatus(200);
   }
 
   @Test

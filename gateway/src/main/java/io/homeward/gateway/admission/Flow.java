@@ -182,12 +182,26 @@ final class Flow {
     if (!hasWaitingRequests() && canStart()) {
       return CompletableFuture.completedFuture(issuePermit(nowNanos));
     }
-    if (isShedding(nowNanos) && waitingRequests.size() + 1 > getSheddingQueueLength(nowNanos)) {
+    if (refusesToQueue(nowNanos)) {
       return CompletableFuture.failedFuture(refuseArrival(nowNanos));
     }
     var waiting = new WaitingRequest(new CompletableFuture<>(), nowNanos);
     waitingRequests.add(waiting);
     return waiting.permit();
+  }
+
+  /** Counts a refusal and returns true if {@link #admitRequest} would fail at once. */
+  boolean tryShedRequest(long nowNanos) {
+    if (!refusesToQueue(nowNanos) || (!hasWaitingRequests() && canStart())) {
+      return false;
+    }
+    arrivals.add(1, nowNanos);
+    var _ = refuseArrival(nowNanos);
+    return true;
+  }
+
+  private boolean refusesToQueue(long nowNanos) {
+    return isShedding(nowNanos) && waitingRequests.size() + 1 > getSheddingQueueLength(nowNanos);
   }
 
   /**
@@ -332,7 +346,7 @@ final class Flow {
         || (waitNanos > MAX_WAIT_NANOS / 2 && drainSeconds > MAX_DRAIN_SECONDS);
   }
 
-  private boolean isShedding(long nowNanos) {
+  boolean isShedding(long nowNanos) {
     return nowNanos - sheddingEndNanos < 0;
   }
 

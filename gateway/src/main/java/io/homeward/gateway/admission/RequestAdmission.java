@@ -7,7 +7,6 @@ import io.homeward.common.WaitStage;
 import io.homeward.common.load.DecayingSum;
 import io.homeward.common.load.LoopDelayProbe;
 import io.homeward.objectapi.ObjectStoreException;
-import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.RequestKind;
 import io.homeward.objectapi.RequestPermit;
 import io.micrometer.core.instrument.Counter;
@@ -41,10 +40,7 @@ public final class RequestAdmission {
 
   /** Already wrapped, because a future would record a stack trace for each new wrapper. */
   private final CompletionException refusal =
-      new CompletionException(
-          new ObjectStoreException(
-              Reason.SLOW_DOWN,
-              "The store is overloaded, and this access key is above its share."));
+      new CompletionException(ObjectStoreException.createOverloadRefusal());
 
   /** The queueing delay beyond this event loop. */
   @FunctionalInterface
@@ -69,6 +65,7 @@ public final class RequestAdmission {
   private final DecayingSum sustainedCost = new DecayingSum(Duration.ofSeconds(10));
   private long updatedNanos;
   private boolean isTimerRunning;
+  private boolean isShedding;
 
   public RequestAdmission(
       Scheduler scheduler,
@@ -103,8 +100,7 @@ public final class RequestAdmission {
         flows.computeIfAbsent(
             new FlowKey(accessKeyId, homeRegion, kind),
             _ -> new Flow(scheduler, random, kind, () -> countRefusal(kind)));
-    burstCost.add(flow.getCost(), nowNanos);
-    sustainedCost.add(flow.getCost(), nowNanos);
+    recordCost(flow, nowNanos);
     CompletableFuture<RequestPermit> permit = flow.admitRequest(nowNanos);
 
     if (!permit.isDone() && !isTimerRunning) {
@@ -112,6 +108,28 @@ public final class RequestAdmission {
       scheduler.schedule(UPDATE_INTERVAL, this::handleTimer);
     }
     return permit;
+  }
+
+  /** Returns whether any flow was shedding at the last update. */
+  public boolean isShedding() {
+    return isShedding;
+  }
+
+  /** Counts a refusal and returns true if {@link #admitRequest} would fail at once. */
+  public boolean tryShedRequest(String accessKeyId, String homeRegion, RequestKind kind) {
+    updateLimitsIfDue();
+    long nowNanos = scheduler.getNanoTime();
+    Flow flow = flows.get(new FlowKey(accessKeyId, homeRegion, kind));
+    if (flow == null || !flow.tryShedRequest(nowNanos)) {
+      return false;
+    }
+    recordCost(flow, nowNanos);
+    return true;
+  }
+
+  private void recordCost(Flow flow, long nowNanos) {
+    burstCost.add(flow.getCost(), nowNanos);
+    sustainedCost.add(flow.getCost(), nowNanos);
   }
 
   private Throwable countRefusal(RequestKind kind) {
@@ -159,5 +177,6 @@ public final class RequestAdmission {
         flow.update(delayNanos, load, elapsedSeconds, scheduler.getNanoTime());
       }
     }
+    isShedding = flows.values().stream().anyMatch(flow -> flow.isShedding(nowNanos));
   }
 }

@@ -74,6 +74,17 @@ public final class Authenticator {
         operationName);
   }
 
+  /** Returns the unverified key id of a SigV4 request, or null. Throws if it is malformed. */
+  public static @Nullable String findClaimedAccessKeyId(S3Request request) {
+    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+    String credential =
+        authorization == null
+            ? request.getParameter("X-Amz-Credential")
+            : SignatureV4.getField(authorization, "Credential=");
+    int endIndex = credential.indexOf('/');
+    return endIndex > 0 ? credential.substring(0, endIndex) : null;
+  }
+
   /** Verifies the signature, and adds to the request the headers that its signed query holds. */
   public CompletableFuture<Caller> authenticate(S3Request request) {
     long nowSeconds = scheduler.getEpochMillis() / 1000;

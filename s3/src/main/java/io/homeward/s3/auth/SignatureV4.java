@@ -177,7 +177,7 @@ record SignatureV4(
     canonical.append('\n');
   }
 
-  private static String getField(String authorization, String prefix) {
+  static String getField(String authorization, String prefix) {
     int prefixIndex = authorization.indexOf(prefix);
     if (prefixIndex < 0) {
       throw S3Error.AUTHORIZATION_HEADER_MALFORMED.createException(

@@ -1,8 +1,10 @@
 package io.homeward.s3.dispatch;
 
 import com.google.common.primitives.Longs;
+import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.RequestKind;
 import io.homeward.objectapi.RequestPermit;
+import io.homeward.s3.auth.Authenticator;
 import io.homeward.s3.operation.Operation;
 import io.homeward.s3.operation.RequestContext;
 import io.homeward.s3.wire.AmzHeaders;
@@ -45,6 +47,14 @@ final class RequestAdmitter {
                       return run.get();
                     })
                 .whenComplete((_, _) -> permit.release()));
+  }
+
+  /** A refusal takes nothing from the share, so it needs no signature check. */
+  static boolean tryShedRequest(ObjectStore store, Operation operation, S3Request request) {
+    String accessKeyId = Authenticator.findClaimedAccessKeyId(request);
+    return accessKeyId != null
+        && store.tryShedRequest(
+            accessKeyId, request.bucketName(), classifyRequest(operation, request));
   }
 
   private static RequestKind classifyRequest(Operation operation, S3Request request) {

@@ -42,11 +42,13 @@ import io.homeward.s3.wire.S3Exception;
 import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Parses, authenticates and routes the requests of one event loop. */
 public final class RequestDispatcher implements RequestHandler {
@@ -59,6 +61,7 @@ public final class RequestDispatcher implements RequestHandler {
   private final AccessControl accessControl;
   private final CrossOriginHandler crossOrigin;
   private final ResponseFinisher finisher;
+  private final boolean hasAccessLog;
 
   public RequestDispatcher(
       ObjectStore store,
@@ -76,6 +79,7 @@ public final class RequestDispatcher implements RequestHandler {
     accessControl = new AccessControl(store);
     crossOrigin = new CrossOriginHandler(store, accessControl);
     finisher = new ResponseFinisher(scheduler, accessLog, meters);
+    hasAccessLog = accessLog.isPresent();
   }
 
   @Override
@@ -97,6 +101,32 @@ public final class RequestDispatcher implements RequestHandler {
         httpRequest,
         request.bucketName(),
         outcome.handle((response, failure) -> finisher.finish(trace, response, failure)));
+  }
+
+  /** The access log names the caller of each request, which only its signature proves. */
+  @Override
+  public boolean isShedding() {
+    return store.isShedding() && !hasAccessLog;
+  }
+
+  @Override
+  public byte @Nullable [] shedRequest(HttpRequest httpRequest) {
+    HttpMethod method = httpRequest.method();
+    // The encoded response has a body, and no CORS headers.
+    if (!(method.equals(HttpMethod.PUT) || method.equals(HttpMethod.GET))
+        || httpRequest.headers().contains(HttpHeaderNames.ORIGIN)) {
+      return null;
+    }
+    try {
+      S3Request request = S3Request.parse(httpRequest, domains);
+      Operation operation = Operation.select(request);
+      return RequestAdmitter.tryShedRequest(store, operation, request)
+          ? finisher.finishShedRequest(operation)
+          : null;
+    } catch (S3Exception _) {
+      // The handling of the request reports it.
+      return null;
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.homeward.s3.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -41,9 +43,9 @@ public record BoundedHeadersFactory(int maxHeaderCount) implements HttpHeadersFa
     }
   }
 
+  /** It scans a copy, because {@code charAt} is beyond the compiler's inlining depth here. */
   private static boolean isPrintable(String text) {
-    for (int index = 0; index < text.length(); index++) {
-      char character = text.charAt(index);
+    for (byte character : text.getBytes(ISO_8859_1)) {
       if (character < ' ' || character > '~') {
         return false;
       }

@@ -72,8 +72,18 @@ final class Exchange implements RequestBody {
     reservation =
         group.getDocumentBudget().createReservation(() -> failBody(createMemoryRefusal()));
     isContinueExpected = HttpUtil.is100ContinueExpected(request);
-    isKeepAlive =
-        request.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(request);
+    isKeepAlive = requestsKeepAlive(request);
+  }
+
+  /** Returns whether the connection stays open if {@code request} is answered before its body. */
+  static boolean survivesEarlyResponse(HttpRequest request) {
+    return requestsKeepAlive(request)
+        && isBodyShort(request)
+        && !HttpUtil.is100ContinueExpected(request);
+  }
+
+  private static boolean requestsKeepAlive(HttpRequest request) {
+    return request.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(request);
   }
 
   static S3Exception createMemoryRefusal() {
@@ -272,7 +282,8 @@ final class Exchange implements RequestBody {
       response.discard();
       return;
     }
-    isKeepAlive &= !group.isDraining() && !isContinueExpected && (isRequestEnded || isBodyShort());
+    isKeepAlive &=
+        !group.isDraining() && !isContinueExpected && (isRequestEnded || isBodyShort(request));
     waitedSeconds = 0;
     connection.recordResponse(response.content().readableBytes() + response.remainingLength());
     sender =
@@ -281,7 +292,7 @@ final class Exchange implements RequestBody {
     connection.processQueue();
   }
 
-  private boolean isBodyShort() {
+  private static boolean isBodyShort(HttpRequest request) {
     return request.decoderResult().isSuccess()
         && !HttpUtil.isTransferEncodingChunked(request)
         && HttpUtil.getContentLength(request, 0L) <= MAX_KEEP_ALIVE_DISCARD_BYTES;

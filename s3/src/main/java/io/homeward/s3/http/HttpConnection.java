@@ -76,6 +76,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean wasResponseSmall;
   private boolean isMoving;
   private boolean isProcessingQueue;
+  private boolean isDiscardingBody;
+  private boolean hasUnsentRefusal;
   private int idleSeconds;
 
   HttpConnection(
@@ -99,6 +101,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     var object = (HttpObject) message;
+    if (isDiscardingBody || (object instanceof HttpRequest request && tryShedRequest(request))) {
+      isDiscardingBody = !(object instanceof LastHttpContent);
+      ReferenceCountUtil.release(object);
+      return;
+    }
     group.getRequestBudget().add(getSize(object));
     queueHeapBytes += MeteredRequestDecoder.estimateHeapBytes(object);
     queue.add(object);
@@ -109,6 +116,35 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (queueHeapBytes > MAX_UNCOUNTED_QUEUE_BYTES) {
       updateHeadReservation();
     }
+  }
+
+  /**
+   * Refuses a request of an overloaded flow without an exchange, a signature check or a move to
+   * another loop. See journal/decisions/overload-queues.md.
+   */
+  private boolean tryShedRequest(HttpRequest request) {
+    // A client that reads no response gets an exchange, which pauses its socket.
+    boolean isIdle = exchange == null && queue.isEmpty() && !isMoving && !hasUnsentRefusal;
+    if (!isIdle
+        || !group.getHandler().isShedding()
+        || isOverLimit
+        || group.isDraining()
+        || !Exchange.survivesEarlyResponse(request)) {
+      return false;
+    }
+    byte[] response = group.getHandler().shedRequest(request);
+    if (response == null) {
+      return false;
+    }
+    idleSeconds = 0;
+    hasUnsentRefusal = true;
+    // The decoder precedes the encoder, so its writes are not encoded again.
+    channel
+        .pipeline()
+        .context(decoder)
+        .writeAndFlush(channel.alloc().directBuffer(response.length).writeBytes(response))
+        .addListener(_ -> hasUnsentRefusal = false);
+    return true;
   }
 
   @Override

@@ -22,7 +22,7 @@ public final class RequestTrace {
   /** A leading F, so that no client takes a request id for a number. */
   private static final long REQUEST_ID_PREFIX = 0xFL << 60;
 
-  private final long requestId = ThreadLocalRandom.current().nextLong() | REQUEST_ID_PREFIX;
+  private final long requestId = createRequestId();
   private final @Nullable S3Request request;
   private final @Nullable RequestBody body;
   private final long startNanos;
@@ -101,8 +101,16 @@ public final class RequestTrace {
     return operation;
   }
 
+  static long createRequestId() {
+    return ThreadLocalRandom.current().nextLong() | REQUEST_ID_PREFIX;
+  }
+
+  static String formatRequestId(long id) {
+    return REQUEST_ID_FORMAT.toHexDigits(id);
+  }
+
   String getRequestId() {
-    return REQUEST_ID_FORMAT.toHexDigits(requestId);
+    return formatRequestId(requestId);
   }
 
   long getStartNanos() {

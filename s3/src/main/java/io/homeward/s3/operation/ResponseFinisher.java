@@ -2,6 +2,7 @@ package io.homeward.s3.operation;
 
 import com.google.common.base.CharMatcher;
 import io.homeward.common.Scheduler;
+import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.s3.accesslog.AccessLog;
 import io.homeward.s3.accesslog.AccessRecord;
 import io.homeward.s3.accesslog.CountingReader;
@@ -48,6 +49,7 @@ public final class ResponseFinisher {
   private final IntObjectHashMap<Timer> timers = new IntObjectHashMap<>();
   private long currentSecond;
   private AsciiString currentDate = AsciiString.EMPTY_STRING;
+  private @Nullable EncodedResponse overloadRefusal;
   private int warningCount;
 
   public ResponseFinisher(
@@ -114,6 +116,23 @@ public final class ResponseFinisher {
                 .append(record, sentBytes, scheduler.getNanoTime() - trace.getStartNanos()));
   }
 
+  /**
+   * Counts a request that is shed, and returns its encoded response, which is valid until the next
+   * call. Only the first of each second is built and logged.
+   */
+  public byte[] finishShedRequest(Operation operation) {
+    updateDate();
+    if (overloadRefusal == null) {
+      var trace = new RequestTrace(null, null, scheduler.getNanoTime());
+      trace.setOperation(operation);
+      S3Response response = finish(trace, null, ObjectStoreException.createOverloadRefusal());
+      overloadRefusal = new EncodedResponse(response, trace.getRequestId());
+      return overloadRefusal.getBytes(trace.getRequestId());
+    }
+    getTimer(operation, S3Error.SLOW_DOWN.getStatus()).record(Duration.ZERO);
+    return overloadRefusal.getBytes(RequestTrace.formatRequestId(RequestTrace.createRequestId()));
+  }
+
   private static S3Response createErrorResponse(
       Operation operation, S3Exception exception, String requestId) {
     S3Error error = exception.getError();
@@ -152,6 +171,7 @@ public final class ResponseFinisher {
       currentSecond = nowMillis / 1000;
       currentDate = new AsciiString(HttpDates.format(nowMillis));
       warningCount = 0;
+      overloadRefusal = null;
     }
   }
 
