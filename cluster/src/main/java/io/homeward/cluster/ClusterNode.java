@@ -221,7 +221,7 @@ public final class ClusterNode implements AutoCloseable {
     var balancer =
         new LeaderBalancer(
             self.getId(), view, health, slowness, groups, reachability, scheduler, random);
-    subscriptions.add(slowness.start());
+    subscriptions.add(slowness.start(balancer::handOverIfSlow));
     subscriptions.add(
         scheduler.scheduleRepeatedly(
             MAINTENANCE_PERIOD,

@@ -61,6 +61,20 @@ class SlowNodeTest {
         .containsExactly(List.of(1, 1, 1, 1), List.of(2, 2, 2, 2));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 400, 600, 800})
+  void handsOverWhileItRunsAfterTheStallThatShowsItsSlowness(int phaseMillis) {
+    cluster.scheduler.runFor(Duration.ofMillis(phaseMillis));
+    stallRepeatedly(() -> 1, 300);
+    for (int i = 0; i < 500 && describeSlowResources(1).isEmpty(); i++) {
+      cluster.scheduler.runFor(Duration.ofMillis(10));
+    }
+
+    cluster.scheduler.runFor(Duration.ofMillis(50));
+
+    assertThat(listLeaders()).doesNotContain(1);
+  }
+
   @Test
   void givesNoShardOfABusyHomeToASlowNode() {
     stallRepeatedly(() -> 2, 300);

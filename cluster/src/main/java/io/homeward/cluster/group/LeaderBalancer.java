@@ -68,6 +68,7 @@ public final class LeaderBalancer {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final Map<Integer, Long> lastChangeNanosByNodeId = new HashMap<>();
+  private Goal goal = Goal.STAY;
   private long gatherAfterNanos;
   private int busyRoundCount;
   private int previousLedGroupCount;
@@ -101,7 +102,7 @@ public final class LeaderBalancer {
   public void balanceLeaders() {
     List<Integer> ledGroupIds = groups.getLedGroupIds();
     reachability.probeVoters(ledGroupIds);
-    Goal goal = chooseGoal();
+    goal = chooseGoal();
     boolean isNewLeader = ledGroupIds.size() > previousLedGroupCount;
     previousLedGroupCount = ledGroupIds.size();
     if (isNewLeader) {
@@ -112,14 +113,14 @@ public final class LeaderBalancer {
       return;
     }
     if (isTooSlowToLead() || !canLead(nodeId)) {
-      ledGroupIds.forEach(groupId -> handOverLeadership(groupId, goal));
+      ledGroupIds.forEach(this::handOverLeadership);
       return;
     }
     List<Integer> unreachableGroupIds =
         ledGroupIds.stream().filter(reachability::isUnreachableInGroup).toList();
     if (!unreachableGroupIds.isEmpty()) {
       LOG.warn("Most voters of groupIds={} cannot call this node's RPC port", unreachableGroupIds);
-      unreachableGroupIds.forEach(groupId -> handOverLeadership(groupId, goal));
+      unreachableGroupIds.forEach(this::handOverLeadership);
       return;
     }
     List<Integer> ledShardIds = ledGroupIds.stream().filter(id -> id != MAP_GROUP_ID).toList();
@@ -132,6 +133,14 @@ public final class LeaderBalancer {
       offerLeadership(shardId, shardCount - 2);
     } else if (goal == Goal.GATHER) {
       gatherLeadership(shardId, shardCount);
+    }
+  }
+
+  /** Saves the wait for the next round, unless this node has only just been elected. */
+  public void handOverIfSlow() {
+    List<Integer> ledGroupIds = groups.getLedGroupIds();
+    if (ledGroupIds.size() <= previousLedGroupCount && isSettled(nodeId) && isTooSlowToLead()) {
+      ledGroupIds.forEach(this::handOverLeadership);
     }
   }
 
@@ -189,7 +198,7 @@ public final class LeaderBalancer {
   }
 
   /** Gathered leaders move together, since each further transfer would delay commits again. */
-  private void handOverLeadership(int groupId, Goal goal) {
+  private void handOverLeadership(int groupId) {
     if (goal == Goal.GATHER && groupId != MAP_GROUP_ID) {
       gatherLeadership(groupId, /* ownShardCount= */ -1);
     } else {

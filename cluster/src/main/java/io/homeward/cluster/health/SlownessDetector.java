@@ -51,6 +51,7 @@ public final class SlownessDetector {
   private volatile Cancellable timer = () -> {};
   private volatile boolean isStopped;
   private volatile List<ResourceDelay> delays = List.of();
+  private Runnable slowLeaderListener = () -> {};
   private long windowStartNanos;
   private long windowLatenessNanos;
   private int windowTickCount;
@@ -65,9 +66,11 @@ public final class SlownessDetector {
     resources.put(NodeResource.NODE_RESOURCE_PROCESS, process);
   }
 
-  public Cancellable start() {
+  /** {@code listener} runs on the scheduler when {@link #isSlowLeaderNow} becomes true. */
+  public Cancellable start(Runnable listener) {
     scheduler.execute(
         () -> {
+          slowLeaderListener = listener;
           windowStartNanos = scheduler.getNanoTime();
           scheduleTick();
         });
@@ -147,6 +150,7 @@ public final class SlownessDetector {
   }
 
   private void endWindow(long nowNanos) {
+    boolean wasSlowLeader = isSlowLeaderNow();
     process.history.addWindow(windowLatenessNanos / windowTickCount, nowNanos);
     for (MonitoredResource resource : resources.values()) {
       // A stall of the process also lengthens the syncs that it interrupts.
@@ -163,6 +167,9 @@ public final class SlownessDetector {
             .filter(resource -> resource.isSlow || !resource.history.isEmpty())
             .map(MonitoredResource::createReport)
             .toList();
+    if (!wasSlowLeader && isSlowLeaderNow()) {
+      slowLeaderListener.run();
+    }
   }
 
   private OptionalLong findMedianOfPeersNanos(NodeResource kind) {
