@@ -105,6 +105,7 @@ final class NodeRoles {
   }
 
   void startIndex() {
+    LeaderClassPreloader.start();
     ShardThreads threads = services.shardThreads().orElseThrow();
     var events = shutdown.add("events", new TargetClients(services.meters()));
     view.addListener(
