@@ -46,6 +46,16 @@ inject_fault() {
   esac
 }
 
+# Prints when the groups had their next leaders, in milliseconds after the time $1.
+print_election_times() {
+  local time node fault_millis
+  fault_millis=$(date --utc --date "$1" +%s%3N)
+  grep -H 'has its leader here' "$cluster_directory"/logs/*.log | sed -E 's|.*/(.*)\.log:([^ ]*) .*|\2 \1|' | sort |
+    while read -r time node; do
+      echo "$node $(($(date --date "$time" +%s%3N) - fault_millis))"
+    done | awk '$2 >= 0 { text = text " " $1 ":" $2 } END { print "  elected:" text }'
+}
+
 measure_fault() {
   local node=$NEARBY_NODE pid start_second fault_time
   [[ $1 != *:leader ]] || node=$(run_homeward status --json | jq -r '.groups[-1].leader')
@@ -59,6 +69,7 @@ measure_fault() {
   jq -r --arg fault "$1 ($node at $fault_time)" '.operations.put as $put
     | "\($fault): \($put.failure_count) of \($put.count) failed, p50 \($put.p50_ms), p99 \($put.p99_ms) ms; "
     + "longest in each second: \([.upload_timeline[].max_ms | round] | join(" "))"' "$cluster_directory/result.json"
+  [[ $1 != *:leader ]] || print_election_times "$fault_time"
   [[ $1 != kill:* ]] || run_homeward dev start "$node" >/dev/null
   wait_for_healthy_groups
 }

@@ -8,7 +8,9 @@
 #   reads      the bystander, beside GET_RATE (40000) reads/s from another access key
 #   viewers    the bystander with 1 MB objects, beside VIEWERS (10000) stalled downloads
 #   spike      RATE (3000) uploads/s of SIZE (4KB), 15 s at SPIKE_RATE (30000), then 20 s at RATE
-# Uploads of "cold" and "spike" are retried twice, and their timeline has one entry per second.
+#   gateway    300 uploads/s of 8 KB and 15 s at GATEWAY_RATE (15000) to one node, which is confined
+#              to the core GATEWAY_CPU (0) for good; it runs only if it is named
+# Uploads of "cold", "spike" and "gateway" are retried twice, and their timeline has one entry per second.
 # Set SERVER_CPUS and CLIENT_CPUS, or the load takes the CPU time of the nodes. The default rates
 # suit 12 cores for the nodes. Variables: THREADS (8) of the load, and those of lib.sh.
 set -euo pipefail
@@ -56,6 +58,20 @@ run_bystander() {
   print_timeline max_ms
 }
 
+run_gateway_spike() {
+  local node file=$cluster_directory/cluster.json
+  node=$(jq '.nodes[] | select(.name == "usw-1")' "$file")
+  taskset --all-tasks --pid --cpu-list "${GATEWAY_CPU:-0}" "$(jq .pid <<<"$node")" >/dev/null
+  mkdir "$cluster_directory/gateway"
+  jq --argjson node "$node" '.regions.usw.endpoints = [$node.endpoint]' "$file" \
+    >"$cluster_directory/gateway/cluster.json"
+  { "$homeward" bench --dir "$cluster_directory/gateway" --region usw --size 8KB --rate 300 \
+    --read-fraction 0 --retries 2 --timeout 10s --threads 3 --warm-up 3s --duration 30s \
+    --spike-rate "${GATEWAY_RATE:-15000}" --spike-start 2s --spike-duration 15s \
+    --output "$cluster_directory/result.json" || true; } | grep -v '^{'
+  print_timeline success_count refused_count failed_count
+}
+
 create_storm_key() {
   mkdir "$cluster_directory/storm"
   run_homeward key create --bucket '*' --json |
@@ -83,6 +99,7 @@ for scenario; do
     listings) run_beside_storm peak --list-rate "${LIST_RATE:-800}" --timeout 10s ;;
     reads) run_beside_storm peak --get-rate "${GET_RATE:-40000}" --timeout 10s ;;
     viewers) run_beside_storm 1MB --stalled-viewers "${VIEWERS:-10000}" ;;
+    gateway) run_gateway_spike ;;
     spike)
       run_retried_uploads --rate "${RATE:-3000}" --warm-up 8s --duration 40s \
         --spike-rate "${SPIKE_RATE:-30000}" --spike-start 5s --spike-duration 15s
