@@ -42,6 +42,9 @@ final class ModelLink {
 
   double lossFraction;
 
+  /** Whether the bytes that a full queue cannot take wait in sockets, as behind a TCP proxy. */
+  boolean hasBackpressure;
+
   ModelLink(Scheduler clock) {
     this.clock = clock;
     shares = new MachineShares(clock.getNanoTime());
@@ -66,9 +69,14 @@ final class ModelLink {
     Queue queue = queues.computeIfAbsent(hasOwnQueue ? machineId : 0, _ -> new Queue());
     double backlogSeconds =
         Math.max(-burstSeconds, queue.backlogSeconds - (nowNanos - queue.updatedNanos) / 1e9);
-    double admittedBytes = Math.clamp((bufferSeconds - backlogSeconds) * rate, 0, sizeBytes);
+    double admittedBytes =
+        hasBackpressure
+            ? sizeBytes
+            : Math.clamp((bufferSeconds - backlogSeconds) * rate, 0, sizeBytes);
     queue.backlogSeconds = backlogSeconds + admittedBytes / rate;
     queue.updatedNanos = nowNanos;
-    return new Outcome(Math.max(0, backlogSeconds), sizeBytes - admittedBytes);
+    double queueSeconds =
+        hasBackpressure ? Math.min(bufferSeconds, backlogSeconds) : backlogSeconds;
+    return new Outcome(Math.max(0, queueSeconds), sizeBytes - admittedBytes);
   }
 }

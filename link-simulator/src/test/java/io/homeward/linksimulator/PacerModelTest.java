@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.linksimulator.ModelCluster.Score;
 import io.homeward.linksimulator.ModelCluster.Stalls;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -208,6 +207,27 @@ class PacerModelTest {
     assertThat(score.utilization()).isGreaterThan(0.95);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fillsALinkThatHealsToANewHighestRate(boolean hasBackpressure) {
+    Score score =
+        computeMeanScore(
+            seed -> {
+              ModelCluster cluster = startSlowCluster(seed, hasBackpressure);
+              cluster.link.bytesPerSecond = 125e6;
+              return cluster.runFor(6);
+            });
+
+    assertThat(6 * (1 - score.utilization())).as("lost seconds of link time").isLessThan(2.5);
+  }
+
+  @Test
+  void emptiesAStandingQueueAfterAStartAboveTheCapacity() {
+    for (long seed = 1; seed <= SEED_COUNT; seed++) {
+      assertFull(startSlowCluster(seed, /* hasBackpressure= */ true).runFor(10), 0.97, 12);
+    }
+  }
+
   @Test
   void passesAnIdleSendersShareOnAtOnceBehindOneQueue() {
     assertFull(PacerScenario.CHANGING_SENDERS.run(SEED).steady(), 0.97, 14);
@@ -266,7 +286,6 @@ class PacerModelTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "queue of a slowed link")
   void emptiesTheQueueOfASlowedLinkUnderLastingJitter() {
     ModelCluster cluster = PacerScenario.STEADY.start(SEED);
     cluster.jitterMillis = 40;
@@ -326,6 +345,14 @@ class PacerModelTest {
     cluster.link.bytesPerSecond = 125e6;
     cluster.runFor(12);
     return cluster.runFor(5);
+  }
+
+  private static ModelCluster startSlowCluster(long seed, boolean hasBackpressure) {
+    ModelCluster cluster = PacerScenario.STEADY.start(seed);
+    cluster.link.hasBackpressure = hasBackpressure;
+    cluster.link.bytesPerSecond = 2.5e6;
+    cluster.runFor(20);
+    return cluster;
   }
 
   private static ModelCluster startSteadyCluster() {

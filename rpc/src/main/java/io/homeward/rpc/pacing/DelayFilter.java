@@ -47,7 +47,7 @@ final class DelayFilter {
   private final SlidingMinimum recentDelay = new SlidingMinimum();
   private long observedNanos;
   private double noiseNanos;
-  private Optional<QueueSample> queue = Optional.empty();
+  private Optional<QueueEstimate> queue = Optional.empty();
 
   /** A delay that lasts for {@code baseWindowNanos} counts as the path's own. */
   void recordProbe(long sentNanos, long receivedNanos, long baseWindowNanos) {
@@ -75,7 +75,7 @@ final class DelayFilter {
   }
 
   /** Returns the latest queueing delay. */
-  Optional<QueueSample> findQueue() {
+  Optional<QueueEstimate> findQueue() {
     return queue;
   }
 
@@ -90,7 +90,8 @@ final class DelayFilter {
     boolean isWandering = recentDelay.getMinimum() - pathDelay.getMinimum() < MAX_WANDER_NANOS;
     long excessNanos =
         lowest.delayNanos() - (long) (isWandering ? recentDelay : pathDelay).getMinimum();
-    long queueNanos = Math.max(0, excessNanos - (long) (NOISE_ALLOWANCE_FACTOR * noiseNanos));
-    queue = Optional.of(new QueueSample(lowest.sentNanos(), queueNanos / 1e9));
+    long allowanceNanos = (long) (NOISE_ALLOWANCE_FACTOR * noiseNanos);
+    queue =
+        Optional.of(new QueueEstimate(lowest.sentNanos(), excessNanos / 1e9, allowanceNanos / 1e9));
   }
 }

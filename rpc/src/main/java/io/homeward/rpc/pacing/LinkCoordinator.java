@@ -30,7 +30,9 @@ final class LinkCoordinator {
 
   private static final double MIN_OVERBOOKING = 0.9;
 
-  /** A larger shortfall is mostly a pause. Overbooking for it would add to a probe's queue. */
+  /**
+   * A larger shortfall or excess is mostly a pause, or a change of rate, and needs no correction.
+   */
   private static final double MAX_SHORTFALL = 0.15;
 
   /** A link that limits each machine expects it to send this much more than it has. */
@@ -148,18 +150,12 @@ final class LinkCoordinator {
     // nodes.
     long endNanos = nowNanos - REPORT_DELAY_NANOS * (fixedBitsPerSecond.isPresent() ? 4 : 1);
     double sentRate = history.getSentRate(endNanos - REPORT_DELAY_NANOS, endNanos);
-    double demand =
-        senders
-            .collect(
-                each ->
-                    (double)
-                        (each.getReadDemand() + each.getBulkDemand() + each.getForwardedDemand()))
-            .sum();
+    double demand = senders.collect(SenderTable::getTotalDemand).sum();
     boolean isBacklogged = demand > bytesPerSecond * overbooking && bytesPerSecond > 0;
     double shortfall =
         isBacklogged ? (grantedRate / overbooking - sentRate) / bytesPerSecond : 1 - overbooking;
     if (fixedBitsPerSecond.isEmpty()) {
-      shortfall = Math.min(shortfall, MAX_SHORTFALL);
+      shortfall = Math.clamp(shortfall, -MAX_SHORTFALL, MAX_SHORTFALL);
     }
     double seconds = Math.min(nowNanos - updatedNanos, REPORT_DELAY_NANOS) / 1e9;
     overbooking = Math.clamp(overbooking + shortfall * seconds, MIN_OVERBOOKING, MAX_OVERBOOKING);

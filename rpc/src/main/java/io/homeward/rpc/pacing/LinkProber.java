@@ -74,7 +74,7 @@ final class LinkProber {
     return hasOutcome;
   }
 
-  Optional<QueueSample> findQueue() {
+  Optional<QueueEstimate> findQueue() {
     return isSilent() ? Optional.empty() : filter.findQueue();
   }
 

@@ -228,9 +228,9 @@ final class LinkSender {
     reportedBytes += sentByteCount;
     reportedNanos = nowNanos;
     pacedBytes.increment((double) sentByteCount);
-    Optional<QueueSample> queue = prober.findQueue();
-    queueSeconds = queue.map(QueueSample::queueSeconds).orElse(0.0);
-    queue.ifPresent(own -> machineLimit.recordQueue(own, share, nowNanos));
+    Optional<QueueEstimate> queue = prober.findQueue();
+    queueSeconds = queue.map(QueueEstimate::queueSeconds).orElse(0.0);
+    queue.ifPresent(own -> machineLimit.recordQueue(own.toSample(), share, nowNanos));
 
     double limit = getLimit(nowNanos);
     readDemand =
@@ -256,7 +256,9 @@ final class LinkSender {
     queue.ifPresent(
         own ->
             request
-                .setQueueSeconds(own.queueSeconds())
+                .setQueueSeconds(queueSeconds)
+                .setDelaySeconds(own.delaySeconds())
+                .setNoiseSeconds(own.noiseSeconds())
                 .setQueueAgeNanos(nowNanos - own.sentNanos()));
     return request.build();
   }

@@ -8,8 +8,9 @@ package io.homeward.rpc.pacing;
  * the rate at which the last queues formed, and grows with the distance from it. So an unchanged
  * link is probed by 1%, and a faster one is found within seconds. Where even that causes a long
  * queue, as behind a token bucket or under shares per machine, the first steps become smaller.
- * Where jitter would hide their queue, they become larger. A degraded link that carries more than
- * its plateau returns to its former rate in a few large steps.
+ * Where jitter would hide their queue, they become larger. A degraded link is probed more often,
+ * and with a pulse. Once it carries more than its plateau, it returns to its former rate in a few
+ * large steps.
  */
 final class ProbeSchedule {
   /** The unused fraction of the capacity between probes. It absorbs the senders' bursts. */
@@ -50,11 +51,21 @@ final class ProbeSchedule {
   /** Below this fraction of its expected rate a link is degraded, and may recover at any time. */
   private static final double DEGRADED_FRACTION = 0.8;
 
+  private static final double DEGRADED_INTERVAL_SECONDS = 0.3;
+
+  /**
+   * A probe of a degraded link starts with this gain. The pulse ends without waiting for feedback,
+   * so it queues only 3 ms.
+   */
+  private static final double PULSE_GAIN = 0.03;
+
+  private static final double PULSE_SECONDS = 0.1;
+
   /** A degraded link that carries this much more than its plateau is probably recovering. */
-  private static final double PLATEAU_ERROR = 0.02;
+  private static final double PLATEAU_ERROR = 0.015;
 
   /** What a recovering link's gain rises by, for each further fraction above the plateau. */
-  private static final double RECOVERY_SLOPE = 4;
+  private static final double RECOVERY_SLOPE = 8;
 
   /** The highest gain of a recovering link that has no former rate to stop at. */
   private static final double MAX_UNKNOWN_RECOVERY_GAIN = 2;
@@ -121,7 +132,8 @@ final class ProbeSchedule {
             MIN_STEP_BYTES_PER_SECOND / capacity);
     double jitterGain =
         GAIN_PER_JITTER_SECOND * Math.max(0, jitterSeconds - MAX_TOLERATED_JITTER_SECONDS);
-    double gain = minGain + jitterGain + growth;
+    boolean isPulse = usesPulses() && secondsSinceProbe < DEGRADED_INTERVAL_SECONDS + PULSE_SECONDS;
+    double gain = Math.max(isPulse ? PULSE_GAIN : 0, minGain + jitterGain + growth);
     if (!isDegraded(expectedRate) || capacity <= plateauRate * (1 + PLATEAU_ERROR)) {
       return Math.min(MAX_GAIN, gain);
     }
@@ -131,6 +143,10 @@ final class ProbeSchedule {
             ? Math.max(minGain, confirmedRate * (1 - HEADROOM) / capacity - 1)
             : MAX_UNKNOWN_RECOVERY_GAIN;
     return Math.min(maxGain, gain + recoveryGain);
+  }
+
+  private boolean usesPulses() {
+    return isDegraded(expectedRate) && !isRough;
   }
 
   private boolean isDegraded(double normalRate) {
@@ -153,7 +169,8 @@ final class ProbeSchedule {
     }
     if (!isProbing) {
       plateauRate = Math.max(plateauRate, capacity);
-      isProbing = secondsSinceProbe > MIN_INTERVAL_SECONDS;
+      isProbing =
+          secondsSinceProbe > (usesPulses() ? DEGRADED_INTERVAL_SECONDS : MIN_INTERVAL_SECONDS);
     }
   }
 

@@ -21,14 +21,29 @@ final class RateController {
   /** The time over which the delivered rate is measured, and a queue is emptied. */
   private static final double WINDOW_SECONDS = 0.2;
 
+  /** A rate that grows by more than {@link #FAST_GAIN} is measured over less time. */
+  private static final double FAST_WINDOW_SECONDS = 0.1;
+
+  private static final double FAST_GAIN = 0.5;
+
   /** While a queue stands the link is busy, so a longer window measures it more exactly. */
   private static final double BUSY_WINDOW_SECONDS = 0.8;
+
+  /** A longer delay ends even the fastest growth. */
+  private static final double MAX_IGNORED_QUEUE_SECONDS = 0.006;
+
+  /** A queue that keeps more than this fraction over the window is standing. */
+  private static final double STANDING_FRACTION = 0.7;
+
+  /** Token buckets and unequal queues raise a busy period's mean rate above the capacity. */
+  private static final double MAX_BUSY_RATE_FACTOR = 1.1;
 
   /** Senders that reach this fraction of a rate have tested it. */
   private static final double TESTED_FRACTION = 0.8;
 
   /**
-   * A delay alone, which stalls can fake, lowers the capacity at most to this part of the plateau.
+   * A long delay alone, which stalls can fake, lowers the capacity at most to this part of the
+   * plateau.
    */
   private static final double MIN_PLATEAU_FRACTION = 0.5;
 
@@ -50,6 +65,11 @@ final class RateController {
 
   /** When {@link #onset} was received, and so when the rate dropped. */
   private long reactionNanos;
+
+  /** The payload since the queue was last empty, and the time that it took. */
+  private double busyBytes;
+
+  private double busySeconds;
 
   private boolean isLossy;
   private boolean isCongested;
@@ -110,7 +130,7 @@ final class RateController {
     addSample(sample);
     QueueSample start = samples.getFirst();
     double seconds = getSeconds(start, sample);
-    if (previous == null || seconds < WINDOW_SECONDS / 2) {
+    if (previous == null || seconds < FAST_WINDOW_SECONDS / 2) {
       return;
     }
     TrafficHistory.Rates rates = history.getRates(start.sentNanos(), sample.sentNanos(), nowNanos);
@@ -118,6 +138,10 @@ final class RateController {
     double deliveredRate = (rates.sent() - rates.lost()) / Math.max(0.5, 1 + queueGrowth);
     double stepSeconds = Math.min(getSeconds(previous, sample), WINDOW_SECONDS);
     isLossy = rates.lost() > 0;
+    busySeconds += getSeconds(previous, sample);
+    busyBytes +=
+        getSeconds(previous, sample)
+            * history.getPayloadRate(previous.sentNanos(), sample.sentNanos());
     // An overload loses probes, so the samples that remain overstate what was delivered.
     double maxCapacity =
         isCongested ? Math.min(probes.getOnsetCapacity(), rates.allowed()) : rates.allowed();
@@ -129,7 +153,11 @@ final class RateController {
                 || isLossy
                 || rates.allowed() > capacity * (1 - ProbeSchedule.HEADROOM / 2)
                 || getSeconds(onset, sample) > 2 * WINDOW_SECONDS);
-    if (isCongested && isConfirmed) {
+    // Toward the end of a queue, parts of the link are idle.
+    boolean isEnding =
+        sample.queueSeconds() < Math.min(peakQueueSeconds, LONG_QUEUE_SECONDS) / 2
+            && sample.queueSeconds() < STANDING_FRACTION * start.queueSeconds();
+    if (isConfirmed && !isEnding) {
       double minRate = getSeconds(onset, sample) < BUSY_WINDOW_SECONDS ? overshootFloor : 0;
       lowerCapacity(sample.queueSeconds(), rates, Math.max(minRate, deliveredRate), stepSeconds);
     } else if (!isCongested) {
@@ -141,12 +169,18 @@ final class RateController {
     samples.add(sample);
     while (samples.size() > 2) {
       QueueSample first = samples.getFirst();
-      boolean isBusy = isCongested && first.queueSeconds() > SHORT_QUEUE_SECONDS;
-      if (getSeconds(first, sample) <= (isBusy ? BUSY_WINDOW_SECONDS : WINDOW_SECONDS)) {
+      if (getSeconds(first, sample) <= getWindowSeconds(first)) {
         return;
       }
       samples.removeFirst();
     }
+  }
+
+  private double getWindowSeconds(QueueSample first) {
+    if (isCongested) {
+      return first.queueSeconds() > SHORT_QUEUE_SECONDS ? BUSY_WINDOW_SECONDS : WINDOW_SECONDS;
+    }
+    return probes.getGain(capacity) > FAST_GAIN ? FAST_WINDOW_SECONDS : WINDOW_SECONDS;
   }
 
   private void updateCongestion(QueueSample sample, double deliveredRate, long nowNanos) {
@@ -159,14 +193,20 @@ final class RateController {
         // The delay ended before the rate dropped, so it was jitter, and a probe goes on.
         probes.recordJitter(peakTailSeconds);
       } else if (!isCongested && isConfirmed) {
+        raiseCapacityToBusyRate();
         probes.recordQueueEnd(capacity, peakTailSeconds);
       }
       return;
     }
+    if (queueSeconds <= SHORT_QUEUE_SECONDS) {
+      busyBytes = 0;
+      busySeconds = 0;
+    }
     peakDeliveredRate = Math.max(peakDeliveredRate, deliveredRate);
     // A large gain ends in a long queue, so jitter need not stop it. Right after a probe, resent
     // bytes stem from the queue that has just ended.
-    double jitterSeconds = probes.getGain(capacity) * LONG_QUEUE_SECONDS;
+    double jitterSeconds =
+        Math.min(MAX_IGNORED_QUEUE_SECONDS, probes.getGain(capacity) * LONG_QUEUE_SECONDS);
     isCongested =
         queueSeconds > Math.max(SHORT_QUEUE_SECONDS, jitterSeconds)
             || (isLossy && !probes.hasJustEnded());
@@ -181,12 +221,19 @@ final class RateController {
     }
   }
 
+  /**
+   * Bytes that wait in sockets behind a full queue make the link look slower than it is. Once the
+   * queue has ended, the link has delivered all of them.
+   */
+  private void raiseCapacityToBusyRate() {
+    if (peakQueueSeconds >= LONG_QUEUE_SECONDS) {
+      double maxRate = MAX_BUSY_RATE_FACTOR * probes.getOnsetCapacity();
+      capacity = Math.max(capacity, Math.min(maxRate, busyBytes / busySeconds));
+    }
+  }
+
   private void lowerCapacity(
       double queueSeconds, TrafficHistory.Rates rates, double deliveredRate, double stepSeconds) {
-    if (queueSeconds < Math.min(peakQueueSeconds, LONG_QUEUE_SECONDS) / 2) {
-      // Toward the end of a queue, parts of the link are idle.
-      return;
-    }
     // A full queue stops growing, but then full sockets keep the senders from asking for the rate.
     boolean isOverloaded =
         isLossy
@@ -197,7 +244,7 @@ final class RateController {
     double decayPerWindow =
         isOverloaded ? 1 : Math.min(queueSeconds, LONG_QUEUE_SECONDS) / (2 * WINDOW_SECONDS);
     double minCapacity = capacity * Math.exp(-decayPerWindow * stepSeconds / WINDOW_SECONDS);
-    if (!isOverloaded) {
+    if (!isOverloaded && queueSeconds >= LONG_QUEUE_SECONDS) {
       minCapacity =
           Math.clamp(MIN_PLATEAU_FRACTION * probes.getPlateauRate(), minCapacity, capacity);
     }

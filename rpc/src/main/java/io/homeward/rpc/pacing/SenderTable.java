@@ -36,8 +36,28 @@ final class SenderTable {
   private static final double MIN_COMMON_QUEUE_SECONDS = 0.02;
   private static final double MAX_COMMON_QUEUE_RATIO = 1.2;
 
+  /** With more noise, a quantile of the queues is too late and too unsteady to follow. */
+  private static final double MAX_NOISE_SECONDS = 0.008;
+
+  private static final int MIN_POOLED_SENDER_COUNT = 3;
+
+  /** A sender that has joined during a queue takes it for the path, and reports too little. */
+  private static final int SENDERS_PER_IGNORED_DELAY = 8;
+
+  /** The noise of the lowest delay is this many times a sender's, divided by the sender count. */
+  private static final double POOLED_NOISE_FACTOR = 2;
+
   private record Report(
-      ShareRequest request, long createdNanos, long listeningNanos, double meanRate) {}
+      ShareRequest request, long createdNanos, long listeningNanos, double meanRate) {
+    /** An idle sender probes too rarely. */
+    boolean isActive() {
+      return request.getSentBytes() > 0 || getTotalDemand(request) > 0;
+    }
+
+    long getProbeNanos() {
+      return createdNanos - request.getQueueAgeNanos();
+    }
+  }
 
   private final Map<Integer, Report> reportsByNodeId = new HashMap<>();
   private long listeningNanos;
@@ -67,6 +87,11 @@ final class SenderTable {
     return createdNanos;
   }
 
+  static double getTotalDemand(ShareRequest request) {
+    return (double)
+        (request.getReadDemand() + request.getBulkDemand() + request.getForwardedDemand());
+  }
+
   int getSenderCount() {
     return reportsByNodeId.size();
   }
@@ -79,8 +104,37 @@ final class SenderTable {
     return reportsByNodeId.values().stream().map(Report::request).mapToDouble(getValue);
   }
 
-  /** Returns a quantile of the queues, with each report weighted by its sender's rate. */
   Optional<QueueSample> findLinkQueue() {
+    return findQueueUnderJitter().or(this::findTypicalQueue);
+  }
+
+  /**
+   * Jitter only lengthens a delay, and differs between senders. So while it is strong, their lowest
+   * delay measures a common queue much better than each of them can.
+   */
+  private Optional<QueueSample> findQueueUnderJitter() {
+    List<Report> ascending =
+        reportsByNodeId.values().stream()
+            .filter(each -> each.request.hasQueueSeconds() && each.isActive())
+            .sorted(Comparator.comparingDouble(each -> each.request.getDelaySeconds()))
+            .toList();
+    // A sender of an earlier release reports no noise, and so prevents this.
+    double noiseSeconds =
+        ascending.stream().mapToDouble(each -> each.request.getNoiseSeconds()).min().orElse(0);
+    if (ascending.size() < MIN_POOLED_SENDER_COUNT || noiseSeconds <= MAX_NOISE_SECONDS) {
+      return Optional.empty();
+    }
+    int index = ascending.size() / SENDERS_PER_IGNORED_DELAY;
+    Report lowest = ascending.get(index);
+    double pooledNoiseSeconds = noiseSeconds * POOLED_NOISE_FACTOR * (index + 1) / ascending.size();
+    return Optional.of(
+        new QueueEstimate(
+                lowest.getProbeNanos(), lowest.request.getDelaySeconds(), pooledNoiseSeconds)
+            .toSample());
+  }
+
+  /** Returns a quantile of the queues, with each report weighted by its sender's rate. */
+  private Optional<QueueSample> findTypicalQueue() {
     List<Report> ascending =
         reportsByNodeId.values().stream()
             .filter(each -> each.request.hasQueueSeconds())
@@ -92,7 +146,7 @@ final class SenderTable {
     Report typical = findQuantile(ascending, QUEUE_QUANTILE);
     return Optional.of(
         new QueueSample(
-            typical.createdNanos - typical.request.getQueueAgeNanos(),
+            typical.getProbeNanos(),
             typical.request.getQueueSeconds(),
             findQuantile(ascending, TAIL_QUANTILE).request.getQueueSeconds()));
   }

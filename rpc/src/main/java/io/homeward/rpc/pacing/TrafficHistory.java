@@ -49,6 +49,11 @@ final class TrafficHistory {
     return sentBytes.getBytesPerSecond(startNanos, endNanos);
   }
 
+  /** Returns the sent rate without retransmissions. */
+  double getPayloadRate(long startNanos, long endNanos) {
+    return getSentRate(startNanos, endNanos) - resentBytes.getBytesPerSecond(startNanos, endNanos);
+  }
+
   /** The interval must have ended about a round trip before {@code nowNanos}. */
   Rates getRates(long startNanos, long endNanos, long nowNanos) {
     double sentRate = getSentRate(startNanos, endNanos);
