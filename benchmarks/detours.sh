@@ -2,7 +2,8 @@
 # Usage: benchmarks/detours.sh [BENCH_OPTION...]
 #
 # Starts a local cluster, uploads in usw and reads there, and cuts the direct link to sin. Prints the
-# failed requests and the latencies of each fault, and of the detour afterwards.
+# failed requests and the latencies of each fault, and of the detour afterwards,
+# with the mean wait in each stage of the servers.
 # The options go to "homeward bench". Variables: FAULTS ("both to-home from-home flap forwarders"),
 # and those of lib.sh.
 set -euo pipefail
@@ -19,6 +20,7 @@ fi
 measure_requests() {
   local name=$1 result_file=$cluster_directory/result.json
   shift
+  start_metrics_interval
   run_homeward bench "${bench_options[@]}" --read-region usw --warm-up 3s \
     --duration "${DURATION:-12s}" --output "$result_file" >/dev/null &
   sleep 6
@@ -27,6 +29,8 @@ measure_requests() {
   jq -r --arg name "$name" '.operations | to_entries[] | .key as $operation | .value
     | "\($name): \(.failure_count) of \(.count) \($operation) failed, "
     + "p50 \(.p50_ms) ms, p99 \(.p99_ms) ms, longest wait \(.max_ms) ms"' "$result_file"
+  print_metrics_interval | awk -v name="$name" 'NF == 5 { means = means ", " $1 " " $3 }
+    END { print name ": mean waits in ms" means }'
 }
 
 inject_fault() {

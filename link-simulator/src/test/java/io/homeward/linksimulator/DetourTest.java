@@ -66,6 +66,24 @@ class DetourTest {
   }
 
   @Test
+  void leavesALinkThatIsCutOneWayAlthoughLateResponsesKeepArriving() {
+    regions.enableDetours(LinkSettings.DEFAULTS);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> regions.pollHome(1, 0).join() != null && regions.hasBackupPath(1));
+    List<CompletableFuture<?>> polls =
+        IntStream.range(0, 3000)
+            .<CompletableFuture<?>>mapToObj(index -> regions.pollHome(1, 10 * index))
+            .toList();
+    polls.get(100).join();
+
+    regions.control.setDown("usw", "sin", true);
+    assertArrives(fetchChunk(READ));
+
+    assertThat(polls.getLast()).as("the last poll on the direct link").failsWithin(TIMEOUT);
+  }
+
+  @Test
   void continuesThroughEitherForwarderAndFinallyOnTheDirectLink() {
     regions.enableDetours(LinkSettings.DEFAULTS);
     regions.control.setDown("usw", "sin", true);

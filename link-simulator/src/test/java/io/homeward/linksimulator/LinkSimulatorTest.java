@@ -6,6 +6,7 @@ import static io.homeward.rpc.TrafficClass.CONTROL;
 import static io.homeward.rpc.TrafficClass.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.rpc.CallOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,6 +63,17 @@ class LinkSimulatorTest {
     regions.control.setLink("usw", "sin", ROUND_TRIP, 1_000_000);
 
     assertThat(regions.sendPayload(1, 1 << 20)).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  @Test
+  void completesACopyWhoseResponseTakesLongerThanItsTimeout() throws IOException {
+    regions.fetch(HOME_NODE_ID, 1, 10_000, BULK).join();
+    regions.control.setLink("usw", "sin", ROUND_TRIP, 1_000_000);
+    var options = new CallOptions(BULK, Duration.ofSeconds(4));
+
+    assertThat(regions.fetch(HOME_NODE_ID, 1, 750_000, options))
+        .succeedsWithin(Duration.ofMinutes(1))
+        .isEqualTo(750_000);
   }
 
   @Test

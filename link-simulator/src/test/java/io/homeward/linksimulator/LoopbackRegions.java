@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Int32Value;
 import io.homeward.common.EventLoops;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.Peer;
@@ -46,6 +48,8 @@ final class LoopbackRegions implements AutoCloseable, PeerDirectory {
   static final int HOME_NODE_ID = 4;
   private static final RpcMethod<Int32Value, Int32Value> FETCH =
       new RpcMethod<>(10, "fetch", Callers.MEMBERS, Int32Value.parser(), Int32Value.parser());
+  private static final RpcMethod<Int32Value, Int32Value> POLL =
+      new RpcMethod<>(11, "poll", Callers.MEMBERS, Int32Value.parser(), Int32Value.parser());
   private static final ByteBuf ZEROS = Unpooled.unreleasableBuffer(Unpooled.directBuffer(1 << 20));
 
   final LinkControl control;
@@ -99,6 +103,13 @@ final class LoopbackRegions implements AutoCloseable, PeerDirectory {
             return completedFuture(
                 new Envelope<>(request.message(), ZEROS.slice(0, request.message().getValue())));
           });
+      Scheduler scheduler = eventLoops.getScheduler(nodeId);
+      node.register(
+          POLL,
+          scheduler,
+          (_, millis) ->
+              Futures.sleep(scheduler, Duration.ofMillis(millis.getValue()))
+                  .thenApply(_ -> millis));
       peers.put(nodeId, new Peer(nodeId, region, "127.0.0.1", node.start().getPort()));
       nodes.add(node);
     }
@@ -107,19 +118,32 @@ final class LoopbackRegions implements AutoCloseable, PeerDirectory {
   /** Makes {@code callerId} fetch bytes from {@code sourceId}, and returns how many arrived. */
   CompletableFuture<Integer> fetch(
       int callerId, int sourceId, int sizeBytes, TrafficClass trafficClass) {
+    return fetch(
+        callerId, sourceId, sizeBytes, new CallOptions(trafficClass, Duration.ofMinutes(2)));
+  }
+
+  CompletableFuture<Integer> fetch(int callerId, int sourceId, int sizeBytes, CallOptions options) {
     RpcClient client = nodes.get(callerId - 1).getClient(eventLoops.getScheduler(callerId));
     return client
-        .callWithPayload(
-            sourceId,
-            FETCH,
-            Envelope.of(Int32Value.of(sizeBytes)),
-            new CallOptions(trafficClass, Duration.ofMinutes(2)))
+        .callWithPayload(sourceId, FETCH, Envelope.of(Int32Value.of(sizeBytes)), options)
         .thenApply(
             response -> {
               int receivedBytes = response.payload().readableBytes();
               response.payload().release();
               return receivedBytes;
             });
+  }
+
+  /** Sends a request to the home node, which responds after {@code delayMillis}. */
+  CompletableFuture<?> pollHome(int callerId, int delayMillis) {
+    return nodes
+        .get(callerId - 1)
+        .getClient(eventLoops.getScheduler(callerId))
+        .call(
+            HOME_NODE_ID,
+            POLL,
+            Int32Value.of(delayMillis),
+            new CallOptions(TrafficClass.CONTROL, Duration.ofMinutes(2)));
   }
 
   /** Sends a request with a payload of {@code sizeBytes} to the home node. */

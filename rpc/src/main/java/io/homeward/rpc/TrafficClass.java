@@ -15,7 +15,10 @@ public enum TrafficClass {
   SMALL_WRITE,
   /** Bytes or listings that a reader waits for. Paced, ahead of {@link #BULK}. */
   READ,
-  /** Background copies. Paced, with a guaranteed share beside {@link #READ}. */
+  /**
+   * Background copies. Paced, with a guaranteed share beside {@link #READ}. A call does not time
+   * out while its connection is receiving a response.
+   */
   BULK,
   /**
    * Lookups within the home region, since feature version 4. The leaders' loop serves them, which

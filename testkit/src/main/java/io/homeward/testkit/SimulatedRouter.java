@@ -72,7 +72,8 @@ public final class SimulatedRouter {
       return endpoint.callOverPath(NetworkPath.DIRECT, nodeId, method, request, options);
     }
     var result = new CompletableFuture<Envelope<R>>();
-    long deadlineNanos = scheduler.getNanoTime() + options.timeout().toNanos();
+    long sentNanos = scheduler.getNanoTime();
+    long deadlineNanos = sentNanos + options.timeout().toNanos();
     boolean isRepeatable = options.isRepeatable() && !request.payload().isReadable();
     NetworkPath path = selector.getRoute(options.trafficClass()).active();
     var attempt =
@@ -101,7 +102,7 @@ public final class SimulatedRouter {
         .whenComplete(
             (response, failure) -> {
               if (failure == null || !RpcException.isUnanswered(failure)) {
-                selector.recordRead(path, scheduler.getNanoTime());
+                selector.recordResponse(path, sentNanos, scheduler.getNanoTime());
               }
               if (attempts.remove(attempt)) {
                 complete(result, response, failure);

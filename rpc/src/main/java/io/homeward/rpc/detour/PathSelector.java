@@ -126,6 +126,13 @@ public final class PathSelector implements Cancellable {
     }
   }
 
+  /** Like {@link #recordRead}, for the response to a call that was sent at {@code sentNanos}. */
+  public void recordResponse(NetworkPath path, long sentNanos, long nowNanos) {
+    // A late response says nothing of the forward direction since, as after a one-way cut.
+    long latestNanos = sentNanos + silence.getTimeoutNanos();
+    recordRead(path, nowNanos - latestNanos < 0 ? nowNanos : latestNanos);
+  }
+
   /** Probes the paths now, because one of them may have failed. */
   public void requestProbes() {
     if (isMonitoring && isProbeRequested.compareAndSet(false, true)) {

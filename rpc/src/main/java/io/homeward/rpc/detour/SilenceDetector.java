@@ -75,7 +75,7 @@ final class SilenceDetector {
     return readNanos - nanos > 0;
   }
 
-  private long getTimeoutNanos() {
+  long getTimeoutNanos() {
     return roundTripNanos + MARGIN_NANOS;
   }
 

@@ -21,6 +21,8 @@ final class ConnectionPool {
   interface Listener {
     void onRead(NetworkPath path, long nowNanos);
 
+    void onResponse(NetworkPath path, long sentNanos, long nowNanos);
+
     void onClose(NetworkPath path, boolean wasReady);
 
     /** Must fail or restart {@code call}, whose connection has closed. */

@@ -60,6 +60,10 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     context.fireChannelReadComplete();
   }
 
+  boolean hasPartialFrame() {
+    return partialFrame != null;
+  }
+
   /** Has the socket read as soon as it holds any byte, however many the current frame lacks. */
   void requestRead() {
     Objects.requireNonNull(watermark).expectBytes(0);

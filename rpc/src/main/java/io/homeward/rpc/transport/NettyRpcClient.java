@@ -32,6 +32,12 @@ final class NettyRpcClient implements RpcClient {
   /** Spreads the CPU time of the handshakes on backup paths. */
   private static final int MAX_BACKUP_CONNECTIONS_PER_CHECK = 4;
 
+  /**
+   * A response crosses the link even if its call has timed out. So on a link that is too slow for
+   * the timeout, each retry would wait behind the earlier attempts, and none would succeed.
+   */
+  private static final long COPY_TIMEOUT_EXTENSION_NANOS = Duration.ofSeconds(30).toNanos();
+
   private record PoolKey(int nodeId, TrafficClass trafficClass, @Nullable NetworkPath pinnedPath) {}
 
   private final RpcNode node;
@@ -211,7 +217,13 @@ final class NettyRpcClient implements RpcClient {
         armTimer(first.deadlineNanos);
         return;
       }
-      first.fail(Reason.TIMEOUT, "no response within the timeout");
+      if (first.connection != null && first.connection.isReceivingCopy()) {
+        callsByDeadline.remove(first);
+        first.deadlineNanos = nowNanos + COPY_TIMEOUT_EXTENSION_NANOS;
+        callsByDeadline.add(first);
+      } else {
+        first.fail(Reason.TIMEOUT, "no response within the timeout");
+      }
     }
   }
 

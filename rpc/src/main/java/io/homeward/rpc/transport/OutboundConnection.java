@@ -74,7 +74,6 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private boolean isClosed;
   private boolean isResponseDue;
   private boolean hasSentDatagrams;
-  private boolean hasReadRepeatedResponse;
   private int silentCheckCount;
   private long announcedHistoryId;
 
@@ -137,6 +136,11 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   boolean isReady() {
     return writer != null;
+  }
+
+  /** Returns whether a copy's response is arriving, behind which the other calls wait. */
+  boolean isReceivingCopy() {
+    return trafficClass == TrafficClass.BULK && decoder.hasPartialFrame();
   }
 
   int getCallCount() {
@@ -298,7 +302,6 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void receiveDatagramFrame(Frame frame) {
-    listener.onRead(path, System.nanoTime());
     try {
       receiveFrame(frame);
     } catch (CorruptedFrameException e) {
@@ -327,6 +330,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
       sendHello(output);
     }
     isResponseDue = true;
+    call.sentNanos = System.nanoTime();
     Envelope<? extends MessageLite> request = call.takeRequest();
     int methodId = call.method.id();
     QuicSession session = call.isRedundant ? node.getQuic().findSession(peer.nodeId()) : null;
@@ -347,11 +351,6 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     } else if (size >= MIN_MEDIUM_RESPONSE_BYTES && size <= MAX_MEDIUM_RESPONSE_BYTES) {
       mediumResponseCount++;
     }
-    // A peer repeats over TCP the datagrams whose acknowledgement is lost, as in a one-way cut.
-    hasReadRepeatedResponse |=
-        hasSentDatagrams
-            && frame.type() == Frame.Type.RESPONSE
-            && !calls.containsKey(frame.callId());
     receiveFrame(frame);
   }
 
@@ -360,7 +359,10 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     if (call == null) {
       // A pong, a repeated response, or the response to a call that has timed out.
       frame.payload().release();
-    } else if (frame.type() == Frame.Type.RESPONSE) {
+      return;
+    }
+    listener.onResponse(path, call.sentNanos, System.nanoTime());
+    if (frame.type() == Frame.Type.RESPONSE) {
       call.complete(frame);
     } else {
       frame.payload().release();
@@ -381,10 +383,17 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     lastReadNanos = System.nanoTime();
     isResponseDue = false;
     // The forwarder's handshake says nothing about the second hop.
-    if ((writer != null || path.isDirect()) && !hasReadRepeatedResponse) {
+    if (writer == null ? path.isDirect() : mayReceiveSlowResponse()) {
       listener.onRead(path, lastReadNanos);
     }
-    hasReadRepeatedResponse = false;
+  }
+
+  /**
+   * Returns whether any bytes show that the path works. Otherwise only timely responses do: in a
+   * one-way cut a peer still answers polls, and repeats its unacknowledged datagrams over TCP.
+   */
+  private boolean mayReceiveSlowResponse() {
+    return trafficClass != TrafficClass.CONTROL && !hasSentDatagrams;
   }
 
   @Override

@@ -17,7 +17,6 @@ final class PendingCall<R extends MessageLite> {
   final int nodeId;
   final RpcMethod<?, R> method;
 
-  final long deadlineNanos;
   final boolean isRedundant;
   final int requestPayloadBytes;
   final NettyRpcClient client;
@@ -30,6 +29,8 @@ final class PendingCall<R extends MessageLite> {
 
   private boolean wasSent;
 
+  long deadlineNanos;
+  long sentNanos;
   boolean isRestarted;
   long id;
   @Nullable OutboundConnection connection;

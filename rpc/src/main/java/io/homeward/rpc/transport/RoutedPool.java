@@ -184,6 +184,13 @@ final class RoutedPool implements ConnectionPool.Listener {
   }
 
   @Override
+  public void onResponse(NetworkPath path, long sentNanos, long nowNanos) {
+    if (selector != null) {
+      selector.recordResponse(path, sentNanos, nowNanos);
+    }
+  }
+
+  @Override
   public void onClose(NetworkPath path, boolean wasReady) {
     if (wasReady && path.equals(route.active())) {
       onReadyConnectionClosed.run();
