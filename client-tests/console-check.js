@@ -333,20 +333,35 @@ async function checkDrainTime(page) {
   await page.unrouteAll({ behavior: "wait" });
 }
 
+/** Uploads an object, and returns whether a refresh has shown the progress of its copy. */
+async function observeCopyProgress(page, bandwidth, { mayEndUnseen }) {
+  runDevCommand("link", "usw", "sin", "--bandwidth", bandwidth);
+  let uploadedMillis = Number.POSITIVE_INFINITY;
+  let hasProgress = false;
+  const isConclusive = async (response) => {
+    if (!response.url().includes("/api/status")) return false;
+    const region = (await response.json()).regions?.usw;
+    console.log(`pending_bytes=${region?.pending_bytes} copied_bytes=${region?.copied_bytes}`);
+    hasProgress ||= region?.copied_bytes > 0;
+    const isAfterUpload = response.request().timing().startTime > uploadedMillis;
+    return hasProgress || (mayEndUnseen && isAfterUpload && region?.pending_bytes === 0);
+  };
+  const upload = async () => {
+    const startMillis = Date.now();
+    await writer.send(new PutObjectCommand({ Bucket, Key: "slow", Body: Buffer.alloc(40e6) }));
+    uploadedMillis = Date.now();
+    console.log(`The upload took ${uploadedMillis - startMillis} ms at bandwidth=${bandwidth}`);
+  };
+  await Promise.all([page.waitForResponse(isConclusive), upload()]);
+  return hasProgress;
+}
+
+/** A link that keeps up with the upload copies it in rounds that end between two refreshes. */
 async function checkCopyProgress(page) {
-  runDevCommand("link", "usw", "sin", "--bandwidth", "20Mbps");
   try {
-    const showsProgress = async (response) => {
-      if (!response.url().includes("/api/status")) return false;
-      const region = (await response.json()).regions?.usw;
-      console.log(`pending_bytes=${region?.pending_bytes} copied_bytes=${region?.copied_bytes}`);
-      return region?.copied_bytes > 0;
-    };
-    // The copy can begin during the upload, so the wait begins before it.
-    await Promise.all([
-      page.waitForResponse(showsProgress),
-      writer.send(new PutObjectCommand({ Bucket, Key: "slow", Body: Buffer.alloc(40e6) })),
-    ]);
+    if (!(await observeCopyProgress(page, "20Mbps", { mayEndUnseen: true }))) {
+      assert.ok(await observeCopyProgress(page, "4Mbps", { mayEndUnseen: false }));
+    }
   } finally {
     runDevCommand("link", "usw", "sin", "--bandwidth", "1Gbps");
   }
