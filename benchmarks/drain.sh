@@ -7,6 +7,7 @@
 #   UPLOAD_MBPS  the offered load while the backlog builds (default: 800)
 #   HOME_READS   if 1, uploads continue at half the link's rate for as long as the backlog alone
 #                would take, and sin reads each one at once
+#   SMALL_RATE   uploads/s of 1 KB around the opening and during the drain, whose latency is printed
 #   OUTAGE       seconds for which the link is cut before it opens (default: 0)
 #   LOST_NODES   how many nodes of usw are killed before the link opens (default: 0)
 #   OVERFLOW     true or false: adds fra, whose links have the same bandwidth, and sets links.overflow
@@ -63,6 +64,13 @@ for ((number = 1; number <= ${LOST_NODES:-0}; number++)); do
   run_homeward dev kill "usw-$number" >/dev/null
 done
 
+small_result=$cluster_directory/small-uploads.json
+if [[ -n ${SMALL_RATE:-} ]]; then
+  run_homeward bench --region usw --size 1KB --rate "$SMALL_RATE" --read-fraction 0 --warm-up 4s \
+    --duration "$((backlog_bytes / link_mbps / 125))ms" --output "$small_result" >/dev/null &
+  sleep 6
+fi
+
 [[ -z ${OVERFLOW:-} ]] || run_homeward dev link sin fra --bandwidth "${link_mbps}Mbps" >/dev/null
 if ((${OUTAGE:-0} > 0)); then
   run_homeward dev partition sin usw >/dev/null
@@ -90,6 +98,11 @@ until sample_backlog | tee -a "$samples" | jq -e '.pending == 0' >/dev/null; do
   sleep 0.2
 done
 wait
+if [[ -f $small_result ]]; then
+  jq -r '.operations.put | "small uploads: \(.failure_count) of \(.count) failed, "
+    + "p50 \(.p50_ms) ms, p99 \(.p99_ms) ms, longest wait \(.max_ms) ms"' "$small_result"
+  uploaded_bytes=$((uploaded_bytes + $(jq .uploaded_bytes "$small_result")))
+fi
 if [[ -f $reader_result ]]; then
   uploaded_bytes=$((uploaded_bytes + $(jq .uploaded_bytes "$reader_result")))
 fi

@@ -52,10 +52,10 @@ loads drained at 73%, against 36 to 69% before under other loads. It has not bee
 **A second fix** is in [recovery-of-the-drain.md](../decisions/recovery-of-the-drain.md). It also mends the case with 20 ms of
 jitter and processes that are stalled for 30% of the time, where that rise took 14 to over 90 s.
 
-**Caused by the fix, and open.** A third tester slowed a link from 100 to 20 Mbps on starved cores. In three of four
+**Caused by the fix.** A third tester slowed a link from 100 to 20 Mbps on starved cores. In three of four
 runs, small uploads then took 120 to 160 ms beyond their round trip for 20 s or more. In the model, the larger
-allowance for noise leaves the queue full at 40 ms of jitter. It stays, because the smaller one can all but stop
-the drain. `emptiesTheQueueOfASlowedLinkUnderLastingJitter` is expected to fail.
+allowance for noise left the queue full at 40 ms of jitter, and the smaller one can all but stop
+the drain. Pooling the senders' delays fixed it for three or more senders (`emptiesTheQueueOfASlowedLinkUnderLastingJitter`).
 
 **Seeds.** `PacerModelTest` depended on its seed for two reasons. Jitter stopped a probe at random, which is this
 bug. And a score of one short run is a small sample: a p99 over 30 s is one event of 300 ms, and the random

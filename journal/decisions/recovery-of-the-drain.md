@@ -81,3 +81,47 @@ With 40 ms of jitter, probes gain 25 to 45% so that jitter cannot end them, and 
 
 None was kept. A queue of 60 ms is within that jitter, so every variant that avoids it sometimes takes jitter for the link's limit. The drain's rate is a promise, and
 commits on such hosts are late anyway.
+
+**Solved by pooling the senders.** All those variants kept the 70th percentile of the senders' queues, which is the worst statistic under jitter. Jitter only adds delay and differs between
+senders, so the lowest delay of five has a fifth of the noise. The coordinator now uses it while three or more active senders each subtract over 8 ms as noise.
+
+| The link's queue | p99 queue at 20 Mbps, eight seeds | Link used at 100 Mbps |
+|---|---|---|
+| 70th percentile | 100 ms in all | 89 to 94% |
+| The lowest delay, less a fifth of one sender's allowance for noise | 18 to 68 ms | 41 to 98% |
+| **Less two fifths** | 29 to 52 ms | 84% once, else 96 to 99% |
+| The second lowest, less three fifths | 31 to 56 ms | 51 to 99% |
+
+Fewer than three active senders still fill the queue under such jitter.
+
+## A model of sockets
+
+The model dropped what a full queue could not take. The local simulator, and any TCP proxy, leave those bytes in sockets. With that added (`hasBackpressure`), the model showed the
+dip after the overshoot that real runs had, and a new bug.
+
+- **The dip.** The queue stays flat while the sockets drain, so the link seems to deliver only what is being sent, and the capacity fell to 79%. But a link is busy from a queue's start to its
+  end, so the mean rate of that period measures it. The capacity now rises to that mean.
+- **A standing queue.** After a start above the capacity, a queue of 10 to 20 ms stayed in some seeds. One rule took it for the end of a longer queue, and another kept the capacity at half the
+  plateau, 5% too high. After 8 s the queue counted as the path, and so on until it was full. The first rule now needs a falling queue, and the second a long one.
+
+A link heals from 20 Mbps to 1 Gbps. The figures are the seconds of link time lost in 8 s, as the mean of six seeds, whose noise is about 0.2 s. Each row includes the earlier ones.
+
+| | Unknown rate | Former rate known | Unknown, sockets | p99 queue at 20 Mbps |
+|---|---|---|---|---|
+| Before | 3.2 | 2.7 | 4.1 | 5 ms; 46 with sockets |
+| Both fixes; growth ignores 15 ms of queue, not 60 | 3.2 | 2.7 | 3.0 | 5 ms |
+| Pulses every 0.3 s, twice the slope, a window of 0.1 s during fast growth, and no overbooking for a falling rate | 2.0 | 1.9 | 2.2 | 7 ms |
+| **Growth ignores 6 ms; recovery from 1.5% above the plateau** | 1.8 | 1.8 | 2.1 | 7 ms |
+| Not kept: pulses of 4 ms, recovery from 1%, three times the slope | 1.8 | 1.5 | 1.9 | 8 to 9 ms; 17 under `JITTER` |
+
+A pulse sends 3% too much for 0.1 s and then stops without waiting for feedback. So it queues hardly more than the former probe, and answers after 0.35 s instead of 1.2.
+The fourth second now delivers 93 to 98% of the link, against 40 to 89%. A tolerance that follows the measured jitter gained nothing.
+
+`DELAY_SPIKES`, `SATURATED_CPUS`, `TOKEN_BUCKET` and `AVERAGED_SHARES` gain 0.7 to 1.3 s. `PAUSES` still loses 3.5 s, and `CHANGING_SHARES` 3.7 s, as before. The p99 queue of
+the slow link rose from 14 to 22 ms under `PAUSES`, and from 37 to 44 ms under `SATURATED_CPUS`.
+
+A worker's window also doubled per round trip, while the pacer triples. It now triples while units take less than a third of its target latency. In virtual time it
+reaches 138 MB instead of 44 MB, 600 ms after its first step.
+
+**What limits it.** Feedback takes a round trip and the filter's 50 ms. Tripling per step, a rise by 50 times takes 1.1 s, after up to 0.6 s until the next pulse and 0.7 s of confirmation. Without a former
+rate to stop at, the last step queues over 25 ms for 0.7 to 1 s; with one, for 0.15 s. Growth slow enough for 25 ms, 10% per step, would take 10 s.

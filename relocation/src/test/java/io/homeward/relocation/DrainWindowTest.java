@@ -68,6 +68,19 @@ class DrainWindowTest {
   }
 
   @Test
+  void windowFollowsAHealedLinkWithinFourRoundTrips() {
+    limitLink(MEGABYTE / 4, Duration.ZERO);
+    writeBacklog(8, 20 * MEGABYTE);
+    cluster.runUntil(() -> queue.getWindowBytes() < 2 * MEGABYTE && queue.getSyncedBytes() > 0, 60);
+
+    limitLink(1000 * MEGABYTE, Duration.ZERO);
+    cluster.runUntil(() -> queue.getWindowBytes() > 2 * MEGABYTE, 60);
+    cluster.scheduler.runFor(Duration.ofMillis(600));
+
+    assertThat(queue.getWindowBytes()).isGreaterThan(100L * MEGABYTE);
+  }
+
+  @Test
   void readsThatWaitAtABusySourceAreNotRepeated() {
     cluster.network.setExtraDelay(
         message ->

@@ -13,8 +13,9 @@ import java.util.function.LongSupplier;
 /**
  * The transfers from one region, which share one window: maintenance first, then oldest first.
  *
- * <p>The window doubles while units take less than a target latency, so it settles at the bytes
- * that the path delivers in that time. The surplus waits at the senders' pacers, not on the link.
+ * <p>The window doubles or triples while units take less than a target latency, so it settles at
+ * the bytes that the path delivers in that time. The surplus waits at the senders' pacers, not on
+ * the link.
  */
 final class TransferQueue implements CopyQueue {
   /** Covers a round trip, a new connection's handshakes and slow start, and the targets' syncs. */
@@ -189,7 +190,8 @@ final class TransferQueue implements CopyQueue {
       windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes - surplusBytes);
     } else if ((isStarting || latencyNanos < targetLatencyNanos)
         && inFlightBytes >= windowBytes / 2) {
-      windowBytes += (isStarting ? 2 : 1) * unitBytes;
+      boolean triples = isStarting || latencyNanos < targetLatencyNanos / 3;
+      windowBytes += (triples ? 2 : 1) * unitBytes;
     }
   }
 }
