@@ -25,9 +25,9 @@ import java.util.stream.Stream;
 final class RecordingClient implements AutoCloseable {
   static final long FIRST_PART_BYTES = 5 << 20;
 
-  /** Small, so that pages often end within the versions of a key. */
   private static final int MAX_LOCATION_ATTEMPT_COUNT = 3;
 
+  /** Small, so that pages often end within the versions of a key. */
   private static final int VERSION_PAGE_SIZE = 40;
 
   private final BenchTarget target;

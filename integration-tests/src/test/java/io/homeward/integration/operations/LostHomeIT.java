@@ -5,6 +5,7 @@ import static io.homeward.integration.harness.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.homeward.cli.dev.NodeProbe;
 import io.homeward.integration.harness.TestCluster;
 import java.io.IOException;
@@ -31,6 +32,7 @@ class LostHomeIT {
                     .bucket(BUCKET + "-fra")
                     .createBucketConfiguration(options -> options.locationConstraint("fra")));
     waitUntil("readiness for both homes", () -> assertReadiness("?home=fra", 200));
+    String nodeWithoutIndex = CLUSTER.addNodes("fra", 1).getFirst();
 
     CLUSTER.kill("fra");
 
@@ -46,6 +48,11 @@ class LostHomeIT {
     assertThat(CLUSTER.getObject("sin", "clip")).containsExactly(1);
 
     assertRemovalOfTheLostHome();
+    // Only the lost shards knew whether their home has stored plaintext.
+    JsonNode receipt = CLUSTER.run("erase", "--wait", "--json").parseJson();
+    assertThat(receipt.required("unreached").findValuesAsText("name"))
+        .hasSize(6)
+        .contains(nodeWithoutIndex);
   }
 
   private static void assertRemovalOfTheLostHome() {

@@ -71,7 +71,7 @@ public final class ErasureRun {
   public CompletableFuture<Erasure> eraseAll() {
     return Futures.startOn(scheduler, this::eraseIndex)
         .thenComposeAsync(
-            _ -> hasHadPlaintext() ? erasePlaintext() : CompletableFuture.completedFuture(null),
+            _ -> mayHaveHadPlaintext() ? erasePlaintext() : CompletableFuture.completedFuture(null),
             scheduler)
         .thenCompose(
             _ -> runOnNodes("Clearing the caches in memory", NodeErasure::clearMemoryCaches))
@@ -89,8 +89,10 @@ public final class ErasureRun {
             scheduler);
   }
 
-  private boolean hasHadPlaintext() {
-    return shards.stream().anyMatch(shard -> shard.getBacklog().getHasHadPlaintext());
+  /** The shards of a lost home cannot report it, so they count as having had plaintext. */
+  private boolean mayHaveHadPlaintext() {
+    return !snapshot.getLostShards().isEmpty()
+        || shards.stream().anyMatch(shard -> shard.getBacklog().getHasHadPlaintext());
   }
 
   /** No call reaches a removed node, and one that was lost keeps its rows for a restore. */
@@ -99,7 +101,7 @@ public final class ErasureRun {
       boolean mayHaveRows =
           node.getRolesList().contains(Role.ROLE_INDEX) && !node.getHasDeletedIndex();
       boolean mayHavePlaintext =
-          node.getRolesList().contains(Role.ROLE_STORAGE) && hasHadPlaintext();
+          node.getRolesList().contains(Role.ROLE_STORAGE) && mayHaveHadPlaintext();
       if (node.getState() == NodeState.NODE_STATE_REMOVED
           && !node.getIsWiped()
           && (mayHaveRows || mayHavePlaintext)) {
