@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.common.Futures;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.consensus.testing.InMemoryConsensus;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.EventType;
@@ -124,6 +125,42 @@ class EventDeliveryTest {
     assertThat(listKeys(FAILING_ID)).hasSize(12_000);
   }
 
+  /** On a busy leader, a confirmed read takes as long as with this distance between the voters. */
+  @Test
+  void deliversABurstOfSeveralPagesWithoutARoundOfHeartbeatsForEach() {
+    var quorumRoundTrip = Duration.ofMillis(100);
+    var connectivity =
+        new InMemoryConsensus.Connectivity() {
+          @Override
+          public boolean canSend(int sourceNodeId, int targetNodeId) {
+            return true;
+          }
+
+          @Override
+          public Duration getRoundTrip(int firstNodeId, int secondNodeId) {
+            return quorumRoundTrip;
+          }
+        };
+    var busyCluster =
+        new SimulatedIndex(
+            EventDeliveryTest::addTargets, root -> new InMemoryConsensus(root, connectivity));
+    var eventCount = new AtomicInteger();
+    busyCluster.eventPublisher =
+        (target, events) -> {
+          eventCount.addAndGet(target.getId() == HEALTHY_ID ? events.size() : 0);
+          return CompletableFuture.completedFuture(null);
+        };
+    Client writer = busyCluster.new Client(6);
+    putKeys(busyCluster, writer, "first", 100);
+    busyCluster.scheduler.runFor(Duration.ofSeconds(3));
+    eventCount.set(0);
+
+    putKeys(busyCluster, writer, "burst", 6000);
+    busyCluster.scheduler.runFor(quorumRoundTrip);
+
+    assertThat(eventCount).hasValue(6000);
+  }
+
   @Test
   void largestQueueIsDetachedAtTheByteLimitAndABackfillReplacesItsEvents() {
     putKeys("k".repeat(1000), 6000);
@@ -193,12 +230,16 @@ class EventDeliveryTest {
   }
 
   private void putKeys(String prefix, int keyCount) {
-    scheduler.await(
+    putKeys(cluster, client, prefix, keyCount);
+    scheduler.runFor(Duration.ofSeconds(3));
+  }
+
+  private static void putKeys(SimulatedIndex cluster, Client client, String prefix, int keyCount) {
+    cluster.scheduler.await(
         Futures.collectAll(
             IntStream.range(0, keyCount)
                 .mapToObj(index -> client.startPut(client.createPut(prefix + index, "x")).answer())
                 .toList()));
-    scheduler.runFor(Duration.ofSeconds(3));
   }
 
   private Set<String> listKeys(long targetId) {

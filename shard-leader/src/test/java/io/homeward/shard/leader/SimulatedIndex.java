@@ -46,6 +46,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Five index nodes in sin, and gateways in usw, 180 ms away, in virtual time. */
 final class SimulatedIndex {
@@ -60,7 +61,7 @@ final class SimulatedIndex {
   final SimulatedScheduler scheduler = new SimulatedScheduler();
   final Random random = new Random(1);
   final SimulatedNetwork network = new SimulatedNetwork(scheduler, random);
-  final InMemoryConsensus consensus = new InMemoryConsensus(scheduler);
+  final InMemoryConsensus consensus;
   final InMemoryClusterHealth health = new InMemoryClusterHealth();
   final InMemoryClusterView view;
   final Map<Integer, SimulatedScheduler> processes = new HashMap<>();
@@ -73,6 +74,13 @@ final class SimulatedIndex {
 
   /** {@code adjustMap} changes the first map, before any node starts. */
   SimulatedIndex(Consumer<ClusterMap.Builder> adjustMap) {
+    this(adjustMap, InMemoryConsensus::new);
+  }
+
+  SimulatedIndex(
+      Consumer<ClusterMap.Builder> adjustMap,
+      Function<SimulatedScheduler, InMemoryConsensus> createConsensus) {
+    consensus = createConsensus.apply(scheduler);
     ClusterMap.Builder map = TestMaps.createMap(5, SHARD_COUNT, "sin", "usw").toBuilder();
     adjustMap.accept(map);
     view = new InMemoryClusterView(map.build());

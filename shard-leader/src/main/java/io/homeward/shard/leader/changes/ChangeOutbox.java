@@ -16,6 +16,7 @@ import io.homeward.shard.leader.outbox.Outbox;
 import io.homeward.shard.leader.outbox.Outbox.Batch;
 import io.homeward.shard.state.ChangeQueues;
 import io.homeward.shard.state.SubscriptionId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,14 +27,17 @@ import java.util.function.Function;
 final class ChangeOutbox implements Outbox<ChangeBatch> {
   private static final int MIN_PAGE_ROW_COUNT = 256;
 
+  /** Younger rows are in the write buffer, or in a table that was just written. */
+  private static final Duration MAX_CACHED_ROW_AGE = Duration.ofSeconds(5);
+
   private final SubscriptionId id;
   private final Scheduler scheduler;
   private final ReplicatedGroup<Command, CommandResult> group;
   private final ChangeSink sink;
   private final Consumer<Throwable> onFailure;
 
-  /** The rows after the last page are probably in memory, since that page ended the queue. */
-  private boolean isAtTail;
+  /** The last page ended the queue or was recent, so the rows after it are probably in memory. */
+  private boolean isNearTail;
 
   ChangeOutbox(
       SubscriptionId id,
@@ -58,18 +62,22 @@ final class ChangeOutbox implements Outbox<ChangeBatch> {
     return sink.getMinBatchCount();
   }
 
-  /** A backlog is read on another thread, so that no write waits for the disk. */
+  /**
+   * An old backlog is read on another thread, so that no write waits for the disk. Each such read
+   * also waits for a round of heartbeats, which on a busy leader would limit the delivery to fewer
+   * rows per second than the shard commits. See journal/decisions/change-log.md.
+   */
   @Override
   public CompletableFuture<Page<ChangeBatch>> readPage(long afterSequence) {
     int batchRowCount = sink.getMaxRowCount();
     Function<KeyValueReader, Page<ChangeBatch>> read =
         store -> readPage(store, afterSequence, batchRowCount);
-    return (isAtTail
+    return (isNearTail
             ? completedFuture(read.apply(group.getLocalState()))
             : group.readInBackground(ReadSize.FEW_ROWS, read))
         .thenApply(
             page -> {
-              isAtTail = !page.hasMore();
+              isNearTail = !page.hasMore() || isRecent(page.batches().getLast().content());
               return page;
             });
   }
@@ -96,6 +104,11 @@ final class ChangeOutbox implements Outbox<ChangeBatch> {
                 isAcknowledged(lastSequence)
                     ? completedFuture(null)
                     : trimRows(firstSequence, lastSequence).thenApply(_ -> null));
+  }
+
+  private boolean isRecent(ChangeBatch batch) {
+    long ageMillis = scheduler.getEpochMillis() - batch.rows().getLast().getTimeMillis();
+    return Math.abs(ageMillis) < MAX_CACHED_ROW_AGE.toMillis();
   }
 
   private boolean isAcknowledged(long sequence) {
