@@ -42,6 +42,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
   @Mixin private TargetOptions targetOptions;
+  @Mixin private LoadOptions loadOptions;
 
   @Option(names = "--region", description = "Where uploads go; if unset, the farthest from home.")
   private @Nullable String uploadRegion;
@@ -121,28 +122,11 @@ public final class BenchCommand implements Callable<Integer> {
   private Duration spikeDuration;
 
   @Option(
-      names = "--warm-up",
-      defaultValue = "5s",
-      converter = UnitConverters.ToDuration.class,
-      description = "Load before the measured interval.")
-  private Duration warmUp;
-
-  @Option(
-      names = "--duration",
-      defaultValue = "20s",
-      converter = UnitConverters.ToDuration.class,
-      description = "The measured interval.")
-  private Duration duration;
-
-  @Option(
       names = "--timeout",
       defaultValue = "30s",
       converter = UnitConverters.ToDuration.class,
       description = "A request fails after this time without progress.")
   private Duration timeout;
-
-  @Option(names = "--threads", defaultValue = "2", description = "Threads that share the load.")
-  private int threadCount;
 
   @Option(
       names = "--start-at",
@@ -176,10 +160,10 @@ public final class BenchCommand implements Callable<Integer> {
             stalledViewerCount,
             retryCount,
             new LoadPlan.Spike(spikeRate, spikeStart, spikeDuration),
-            warmUp,
-            duration,
+            loadOptions.warmUp,
+            loadOptions.duration,
             timeout,
-            threadCount);
+            loadOptions.threadCount);
     Instant start =
         startEpochSecond == null
             ? Instant.now().plusMillis(200)

@@ -10,7 +10,6 @@ import io.homeward.bench.load.DatasetReader.ReadKind;
 import io.homeward.bench.load.DatasetWriter;
 import io.homeward.bench.load.LoadReport;
 import java.io.PrintWriter;
-import java.time.Duration;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,6 +27,7 @@ import picocli.CommandLine.Spec;
 final class ReadCommand implements Runnable {
   @Spec private CommandSpec spec;
   @Mixin private TargetOptions targetOptions;
+  @Mixin private LoadOptions loadOptions;
 
   @Option(names = "--fill", description = "Uploads the objects instead of reading them.")
   private boolean shouldFill;
@@ -54,23 +54,6 @@ final class ReadCommand implements Runnable {
   @Option(names = "--rate", defaultValue = "1000", description = "Requests per second.")
   private double rate;
 
-  @Option(
-      names = "--warm-up",
-      defaultValue = "5s",
-      converter = UnitConverters.ToDuration.class,
-      description = "Load before the measured interval.")
-  private Duration warmUp;
-
-  @Option(
-      names = "--duration",
-      defaultValue = "20s",
-      converter = UnitConverters.ToDuration.class,
-      description = "The measured interval.")
-  private Duration duration;
-
-  @Option(names = "--threads", defaultValue = "2", description = "Threads that share the load.")
-  private int threadCount;
-
   @Override
   public void run() {
     BenchTarget target = targetOptions.resolveTarget();
@@ -89,7 +72,14 @@ final class ReadCommand implements Runnable {
     LoadReport report =
         DatasetReader.readDataset(
             target,
-            new DatasetReader.Plan(dataset, regionName, kind, rate, warmUp, duration, threadCount));
+            new DatasetReader.Plan(
+                dataset,
+                regionName,
+                kind,
+                rate,
+                loadOptions.warmUp,
+                loadOptions.duration,
+                loadOptions.threadCount));
     PrintWriter output = spec.commandLine().getOut();
     report.print(output);
     output.flush();

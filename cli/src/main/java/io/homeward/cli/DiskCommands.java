@@ -9,8 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -30,12 +30,7 @@ final class DiskCommands {
   static final class FormatDisk implements Callable<Integer> {
     @Spec private CommandSpec spec;
 
-    @Option(
-        names = "--config",
-        paramLabel = "FILE",
-        required = true,
-        description = "The node's configuration.")
-    private Path configFile;
+    @Mixin private NodeConfigOption configOption;
 
     @Parameters(
         paramLabel = "DIRECTORY",
@@ -47,7 +42,7 @@ final class DiskCommands {
 
     @Override
     public Integer call() throws IOException {
-      NodeConfig config = NodeConfig.read(configFile);
+      NodeConfig config = configOption.readConfig();
       PrintWriter output = spec.commandLine().getOut();
       for (DiskFormatter.Result result : new DiskFormatter(config).formatDirectories(directories)) {
         output.println(

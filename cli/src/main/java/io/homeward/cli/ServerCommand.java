@@ -1,12 +1,11 @@
 package io.homeward.cli;
 
 import io.homeward.server.ServerMain;
-import io.homeward.server.config.NodeConfig;
 import io.homeward.server.config.RecordPrinter;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -15,12 +14,7 @@ import picocli.CommandLine.Spec;
 final class ServerCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Option(
-      names = "--config",
-      paramLabel = "FILE",
-      required = true,
-      description = "The node's configuration, as `homeward generate` writes it.")
-  private Path configFile;
+  @Mixin private NodeConfigOption configOption;
 
   @Option(
       names = "--check",
@@ -30,10 +24,10 @@ final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (isCheckOnly) {
-      RecordPrinter.listSettings(NodeConfig.read(configFile))
+      RecordPrinter.listSettings(configOption.readConfig())
           .forEach((path, value) -> spec.commandLine().getOut().println(path + ": " + value));
     } else {
-      ServerMain.run(configFile);
+      ServerMain.run(configOption.getFile());
     }
     return 0;
   }

@@ -2,6 +2,7 @@ package io.homeward.cli.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.homeward.cli.NodeConfigOption;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminMessages.Empty;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -66,12 +68,7 @@ public final class ShardCommands {
   static final class ImportReplicas implements Callable<Integer> {
     @Spec private CommandSpec spec;
 
-    @Option(
-        names = "--config",
-        paramLabel = "FILE",
-        required = true,
-        description = "The configuration of the stopped node.")
-    private Path configFile;
+    @Mixin private NodeConfigOption configOption;
 
     @Parameters(
         arity = "1..*",
@@ -82,7 +79,7 @@ public final class ShardCommands {
     @Override
     public Integer call() throws IOException {
       Map<Integer, Path> sourcesByGroupId =
-          IndexImport.importReplicas(NodeConfig.read(configFile), sourceDirectories);
+          IndexImport.importReplicas(configOption.readConfig(), sourceDirectories);
       checkArgument(
           !sourcesByGroupId.isEmpty(),
           "directories=%s hold no intact replica that this node lacks",
@@ -100,16 +97,11 @@ public final class ShardCommands {
   static final class MarkRestored implements Callable<Integer> {
     @Spec private CommandSpec spec;
 
-    @Option(
-        names = "--config",
-        paramLabel = "FILE",
-        required = true,
-        description = "The configuration of the stopped node.")
-    private Path configFile;
+    @Mixin private NodeConfigOption configOption;
 
     @Override
     public Integer call() throws IOException {
-      NodeConfig config = NodeConfig.read(configFile);
+      NodeConfig config = configOption.readConfig();
       IndexRestore.markRestored(config);
       spec.commandLine()
           .getOut()
