@@ -37,7 +37,7 @@ final class KnownBugExtension implements InvocationInterceptor {
       throw failure;
     }
     throw new AssertionError(
-        "The test passed, but @KnownBug expects failureMessage=\"%s\". If the bug is fixed, remove the annotation and the entry in the README's known issues."
+        "The test passed, but @KnownBug expects failureMessage=\"%s\". If the bug is fixed, remove the annotation and the known issue in the README or docs."
             .formatted(failureMessage));
   }
 }
