@@ -8,6 +8,7 @@
 #   HOME_READS   if 1, uploads continue at half the link's rate for as long as the backlog alone
 #                would take, and sin reads each one at once
 #   SMALL_RATE   uploads/s of 1 KB around the opening and during the drain, whose latency is printed
+#   KNOWN_RATE   if 1, an earlier backlog drains at the full rate before the link slows down
 #   OUTAGE       seconds for which the link is cut before it opens (default: 0)
 #   LOST_NODES   how many nodes of usw are killed before the link opens (default: 0)
 #   OVERFLOW     true or false: adds fra, whose links have the same bandwidth, and sets links.overflow
@@ -39,6 +40,14 @@ sample_backlog() {
       received: ([.links[] | select(.to == "sin").transferred_bytes] | add | if . then . + $lost else . end)}'
 }
 
+earlier_bytes=0
+if ((${KNOWN_RATE:-0} == 1)); then
+  run_homeward dev link sin usw --rtt "$round_trip" --bandwidth "${link_mbps}Mbps" >/dev/null
+  earlier_bytes=$(run_homeward bench --region usw --size 1MB --rate "$((link_mbps / 6))" \
+    --read-fraction 0 --warm-up 0 --duration 8s --timeout 10min | tail -n 1 | jq .uploaded_bytes)
+  wait_for_drain
+fi
+
 run_homeward dev link sin usw --rtt "$round_trip" --bandwidth 20Mbps >/dev/null
 if ((object_bytes == backlog_bytes)); then
   # The load generator's arrivals are random, so it cannot upload exactly one object.
@@ -53,10 +62,12 @@ else
     --read-fraction 0 --list-rate 0 --warm-up 0 --duration "${upload_millis}ms" --timeout 10min |
     tail -n 1 | jq .uploaded_bytes)
 fi
+uploaded_bytes=$((uploaded_bytes + earlier_bytes))
 sleep 3 # The last extents are sealed after 2 s without a write.
 
 # The status leaves out what a killed node has sent.
 lost_node_bytes=0
+sample_backlog >/dev/null # The first status is slow, and would miss the start of the drain.
 for ((number = 1; number <= ${LOST_NODES:-0}; number++)); do
   node_endpoint=$(jq -r ".nodes[] | select(.name == \"usw-$number\") | .admin_endpoint" "$cluster_directory/cluster.json")
   lost_node_bytes=$(curl --silent --fail --config - "$node_endpoint/metrics" <<<"$credentials" |
@@ -80,6 +91,7 @@ if ((${OUTAGE:-0} > 0)); then
 else
   run_homeward dev link sin usw --bandwidth "${link_mbps}Mbps" >/dev/null
 fi
+opened_time=$(date +%s.%N)
 
 reader_result=$cluster_directory/home-reads.json
 if ((${HOME_READS:-0} == 1)); then
@@ -108,7 +120,8 @@ if [[ -f $reader_result ]]; then
 fi
 
 # The steady rate leaves out the first and the last tenth. Bytes that cross twice are not payload.
-jq -r --slurp --argjson uploaded "$uploaded_bytes" --argjson link "$link_mbps" '
+jq -r --slurp --argjson uploaded "$uploaded_bytes" --argjson link "$link_mbps" \
+  --argjson opened "$opened_time" '
   def percent(bytes; seconds): bytes / seconds / 125000 / $link * 1000 | round / 10;
   def tenths: . * 10 | round / 10;
   .[0].time as $start | (.[-1].time - $start) as $seconds
@@ -119,7 +132,7 @@ jq -r --slurp --argjson uploaded "$uploaded_bytes" --argjson link "$link_mbps" '
   | ([range(5; $all | length) as $i | $all[$i - 5] as $from | $all[$i]
       | select(percent(.received - $from.received; .time - $from.time) >= 90) | $from.time]
      | first) as $full
-  | ($all | group_by(.time - $start | floor) | map(first)) as $each_second
+  | ($all | group_by(.time - $opened | floor) | map(first)) as $each_second
   | "percent of the link in each second: \([range(1; [$each_second | length, 40] | min) as $i
       | $each_second[$i - 1] as $from | $each_second[$i]
       | percent(.received - $from.received; .time - $from.time) | round])",
@@ -128,5 +141,5 @@ jq -r --slurp --argjson uploaded "$uploaded_bytes" --argjson link "$link_mbps" '
   + (if ($middle | length) < 2 then "" else
       "\(percent(($middle[-1].received - $middle[0].received) / $crossings;
                  $middle[-1].time - $middle[0].time))% steady, " end)
-  + "90% reached after \(if $full then $full - $start | tenths else "-" end) s, "
+  + "90% reached after \(if $full then $full - $opened | tenths else "-" end) s, "
   + "each byte crossed \($crossings * 1000 | round / 1000) times"' "$samples"

@@ -356,7 +356,7 @@ async function observeCopyProgress(page, bandwidth, { mayEndUnseen }) {
   return hasProgress;
 }
 
-/** A link that keeps up with the upload copies it in rounds that end between two refreshes. */
+/** Reads that start together end together, which can be between two refreshes. */
 async function checkCopyProgress(page) {
   try {
     if (!(await observeCopyProgress(page, "20Mbps", { mayEndUnseen: true }))) {

@@ -3,20 +3,25 @@
 **Symptom.** In two CI runs, `checkCopyProgress` waited 180 s for `copied_bytes` above zero, after an upload of 40 MB behind a link of 20 Mbps.
 The nodes logged nothing. The second run printed its samples: `pending_bytes` was 0 in the last 27. So the copy had not stalled, but had ended unseen.
 
-**Cause.** The test assumed that the upload is much faster than the link. In CI, 15 nodes and a browser share four cores. If the link keeps up, a stream copies the object in
-rounds of a few MB. A round's reads share the link and end together, and its bytes then leave `pending_bytes`. So `copied_bytes` is rightly 0 most of the time.
+**Cause.** The test assumed that a copy's reads end one after the other. But the senders serve their connections in rotation, so reads that start together end together, and
+their bytes then leave `pending_bytes`. The page refreshes every 2 s plus the status's latency, and can miss that moment in two ways.
 
-| Upload, on a local cluster | Samples with progress while bytes were pending |
+| Case, on a local cluster | Samples with progress while bytes were pending |
 |---|---|
-| Unlimited; four runs, two of them after a partition | 71 to 83% |
-| Limited to 16 Mbps; two runs | 22 and 44% |
+| A fast upload; four runs, two of them after a partition | 71 to 83% |
+| An upload of 16 Mbps, which a stream copies in rounds of a few MB; two runs | 22 and 44% |
+| The browser check on four cores. The worker's window still held 25 MB from the fast link; its first read ended after 8.5 s, and most after 12 s | Only the sixth |
 
-The speed of the failed uploads was not recorded, so this cause is inferred. The test now prints it.
+Which of the two hit CI was not recorded.
 
 **Fix.** If the object is home before a refresh has shown progress, the test repeats the upload behind 4 Mbps. That attempt must show progress, and a stall still fails both.
+It thus accepts a first attempt that had all bytes pending and showed no progress, which the third row shows to be correct behavior.
+
+**Not built.** A sender could finish its oldest responses first. That would smooth the console's figure for one window after a slowdown, but would move the whole rate from connection to connection,
+which only real links can test.
 
 **A wrong guess** was a pacer left at a tiny rate. In traces of the browser checks it returned from 1 Mbps about 3 s after each healing. But the case that was aimed at it
 found [a real stall](copy-stalled-on-a-much-slower-link.md).
 
-**The check's duration** has no single cause. At a load average of 200 to 350 it took 221 s, and no step over 36 s. The copies and the pacer were idle for most of that time.
+**The check's duration** has no single cause. At a load average of 200 to 350 it took 221 s, and no step over 36 s; on four shared cores 203 s. The copies and the pacer were idle for most of that time.
 The steps wait for refreshes and start a JVM for each `homeward` command, which took 3 to 4 s there. CI gives all that four cores, and production's JVM options.
