@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.collect.Comparators;
 import io.homeward.consensus.ConsensusSettings;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When a follower campaigns. After the election timeout the voters take turns in the order of their
@@ -19,10 +20,17 @@ final class ElectionSchedule {
   /** Covers a pre-vote and a vote within a region. */
   private static final Duration MIN_TURN = Duration.ofMillis(35);
 
+  /** Covers the rest of an election whose code runs for the first time. */
+  private static final Duration MIN_DEFERRAL = Duration.ofMillis(150);
+
   private static final Duration MIN_JITTER = Duration.ofMillis(300);
   private static final String TIMESTAMP_FIELD_NAME = "lastLeaderTimestamp";
 
+  /** A pre-vote granted at {@code grantMillis}, in the silence since {@code contactMillis}. */
+  private record Grant(long contactMillis, long grantMillis) {}
+
   private final NodeImpl node;
+  private volatile @Nullable Grant firstGrant;
   private volatile long timeoutMillis;
   private volatile long turnIndex;
 
@@ -59,15 +67,30 @@ final class ElectionSchedule {
 
   /** Returns the time until this voter's turn, unless a leader sends a message meanwhile. */
   long getRemainingNanos() {
-    long silenceMillis =
-        Utils.monotonicMs() - PrivateFields.readField(node, TIMESTAMP_FIELD_NAME, Long.class);
-    Duration timeout = Duration.ofMillis(timeoutMillis);
-    Duration turn = MIN_TURN.plus(getExcess(timeout).dividedBy(3));
-    return timeout
-        .plus(FIRST_TURN_DELAY)
-        .plus(turn.multipliedBy(turnIndex))
-        .minusMillis(silenceMillis)
-        .toNanos();
+    long contactMillis = getContactMillis();
+    long firstTurnMillis = contactMillis + timeoutMillis + FIRST_TURN_DELAY.toMillis();
+    Grant grant = firstGrant;
+    if (grant != null && grant.contactMillis() == contactMillis) {
+      firstTurnMillis = Math.max(firstTurnMillis, grant.grantMillis() + MIN_DEFERRAL.toMillis());
+    }
+    Duration turn = MIN_TURN.plus(getExcess(Duration.ofMillis(timeoutMillis)).dividedBy(3));
+    return turn.multipliedBy(turnIndex).plusMillis(firstTurnMillis - Utils.monotonicMs()).toNanos();
+  }
+
+  /**
+   * Postpones this voter's turn, because a candidate that needs longer than its own turn would get
+   * a rival. Only the first grant counts, so a candidate that never wins blocks no other.
+   */
+  void recordGrantedPreVote() {
+    long contactMillis = getContactMillis();
+    Grant grant = firstGrant;
+    if (grant == null || grant.contactMillis() != contactMillis) {
+      firstGrant = new Grant(contactMillis, Utils.monotonicMs());
+    }
+  }
+
+  private long getContactMillis() {
+    return PrivateFields.readField(node, TIMESTAMP_FIELD_NAME, Long.class);
   }
 
   /** If {@code nodeId} is the leader, ends the timeout now, until the next message of a leader. */

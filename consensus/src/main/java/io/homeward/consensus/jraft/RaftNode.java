@@ -73,7 +73,7 @@ public final class RaftNode {
     this.listener = listener;
     node = new NodeImpl(runtime.getGroupName(groupId), Members.toPeerId(member));
     elections = new ElectionSchedule(node);
-    receiver = new RaftReceiver(node, disk, listener::isApplyQueueFull);
+    receiver = new RaftReceiver(node, disk, elections, listener::isApplyQueueFull);
     readIndexRequest =
         ReadIndexRequest.newBuilder()
             .setGroupId(node.getGroupId())

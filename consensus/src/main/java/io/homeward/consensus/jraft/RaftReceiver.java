@@ -36,10 +36,13 @@ final class RaftReceiver {
   private final NodeImpl node;
   private final GroupDisk disk;
   private final BooleanSupplier isApplyQueueFull;
+  private final ElectionSchedule elections;
   private long lastCommitNanos = System.nanoTime();
   private long deferredBytes;
 
-  RaftReceiver(NodeImpl node, GroupDisk disk, BooleanSupplier isApplyQueueFull) {
+  RaftReceiver(
+      NodeImpl node, GroupDisk disk, ElectionSchedule elections, BooleanSupplier isApplyQueueFull) {
+    this.elections = elections;
     this.node = node;
     this.disk = disk;
     this.isApplyQueueFull = isApplyQueueFull;
@@ -116,8 +119,11 @@ final class RaftReceiver {
     // true of every candidate on a replica that lags behind a resume, which would block all
     // elections. Pre-votes only prevent disruption; the vote itself guarantees safety.
     if (node.handlePreVoteRequest(request) instanceof RequestVoteResponse response) {
-      if (response.getGranted()
-          || response.hasErrorResponse()
+      if (response.getGranted()) {
+        elections.recordGrantedPreVote();
+        return response;
+      }
+      if (response.hasErrorResponse()
           || node.getLeaderId() != null
           || node.getCurrentConf().contains(PeerId.parsePeer(request.getServerId()))) {
         return response;
