@@ -35,6 +35,16 @@ public final class ReadKeys {
     }
   }
 
+  /** Throws if a part in {@code page} needs a missing master key, before any byte is sent. */
+  public void checkMasterKeys(LookupResult page) {
+    for (SecretRange range : page.getSecretRangesList()) {
+      long id = range.getSecret().getMasterKeyId();
+      if (id != 0 && masterKeys.findKey(id) == null) {
+        throw createMissingKeyFailure(id);
+      }
+    }
+  }
+
   /**
    * Returns the keystreams of the object's bytes {@code [offset, offset + length)}, whose fragments
    * are in {@code page}. The result covers them in order, or is empty if all are plaintext.
@@ -97,16 +107,20 @@ public final class ReadKeys {
     return customerKey;
   }
 
-  /** The failure is retryable, since another gateway may have the key. */
   private DerivationKey getMasterKey(ContentSecret secret) {
     DerivationKey key = masterKeys.findKey(secret.getMasterKeyId());
     if (key == null || !key.matchesCheck(secret)) {
-      throw new ObjectStoreException(
-          Reason.UNAVAILABLE,
-          "This gateway's encryption.master_key_file lacks the object's key, with id=%s."
-              .formatted(MasterKeys.formatId(secret.getMasterKeyId())));
+      throw createMissingKeyFailure(secret.getMasterKeyId());
     }
     return key;
+  }
+
+  /** The failure is retryable, since another gateway may have the key. */
+  private static ObjectStoreException createMissingKeyFailure(long masterKeyId) {
+    return new ObjectStoreException(
+        Reason.UNAVAILABLE,
+        "This gateway's encryption.master_key_file lacks the object's key, with id=%s."
+            .formatted(MasterKeys.formatId(masterKeyId)));
   }
 
   private static long getEndOffset(SecretRange range) {

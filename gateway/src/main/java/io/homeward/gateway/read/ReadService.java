@@ -250,6 +250,7 @@ public final class ReadService {
     ReadKeys keys = context.keys().createReadKeys(access);
     try {
       keys.checkCustomerKey(lookup);
+      keys.checkMasterKeys(lookup);
     } catch (ObjectStoreException e) {
       firstBytes.release();
       throw e;

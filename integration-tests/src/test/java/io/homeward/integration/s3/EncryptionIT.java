@@ -239,6 +239,18 @@ class EncryptionIT {
         file, HexFormat.of().formatHex(createBytes(32)) + "\n" + Files.readString(file));
     CLUSTER.restart(gateway);
     CLUSTER.putObject(gateway, "new", content);
+    String uploadId =
+        nearby.createMultipartUpload(each -> each.bucket(BUCKET).key("mixed")).uploadId();
+    List<CompletedPart> parts =
+        List.of(
+            uploadPart(nearby, "mixed", uploadId, 1, new byte[PART_BYTES], _ -> {}),
+            uploadPart(CLUSTER.getClient(gateway), "mixed", uploadId, 2, content, _ -> {}));
+    nearby.completeMultipartUpload(
+        each ->
+            each.bucket(BUCKET)
+                .key("mixed")
+                .uploadId(uploadId)
+                .multipartUpload(upload -> upload.parts(parts)));
 
     assertThat(CLUSTER.getObject(gateway, "old")).isEqualTo(content);
     assertThat(CLUSTER.getObject(gateway, "new")).isEqualTo(content);
@@ -249,6 +261,13 @@ class EncryptionIT {
                     .getClientWithoutRetries("usw-1")
                     .getObjectAsBytes(each -> each.bucket(BUCKET).key("new")))
         .withMessageContaining("encryption.master_key_file lacks");
+    // Only its second part needs the key, and the response must not start before that is known.
+    assertFails(
+        503,
+        () ->
+            CLUSTER
+                .getClientWithoutRetries("usw-1")
+                .getObjectAsBytes(each -> each.bucket(BUCKET).key("mixed")));
     // No erasure reaches a node's log, so the warning of a 503 must not name the object.
     TestCluster.waitUntil(
         "the warning",
