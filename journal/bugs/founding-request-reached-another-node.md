@@ -10,3 +10,8 @@ does not answer a probe within 2 s, so on a slow machine the request went to a n
 **How it was found.** A CI run on a new virtual machine was 2.4 to 3.5 times slower than usual in its first 800 s. Both client jobs ended after 200 s, and five cluster
 tests failed, with causes that the kept output did not include. We ran those five on one core each. Whether this bug was among the causes is unknown.
 On another new machine the host's steal rose to 28% while the tests first touched their memory, 41 GB of it for the client jobs. They no longer touch their heaps in advance.
+
+**Independent check.** A tester, a model, put a proxy before one of five real nodes. `init` founded one cluster when that node fell silent after
+its nonce, lost its answer, or got the request late or beside the repeated one. But a restart of the node between the two calls
+gave the same false message. After a refusal, `init` now asks that node for its nonce again, and starts over if it has changed
+(`ClusterBootstrapperTest`, which failed before).

@@ -107,19 +107,30 @@ public final class ClusterBootstrapper {
             : Optional.of("Waiting for the voters of the shards.");
       }
       hasSentRequest = true;
-      // Another node would refuse the signature, which covers this node's nonce.
-      client
-          .pinLastEndpoint()
-          .call(
-              BootstrapMethods.FOUND_CLUSTER,
-              SignedBootstrap.create(
-                  authority, state.nonce(), target.accessKey(), target.secretKey()));
+      sendRequest(authority, state.nonce());
       return runStep(authority);
     } catch (AdminException e) {
       if (e.getStatusCode() != AdminException.UNAVAILABLE) {
         throw e;
       }
       return Optional.of("Retrying: " + e.getMessage());
+    }
+  }
+
+  /** Fails as unavailable if the node has restarted since it chose {@code nonce}. */
+  private void sendRequest(CertificateAuthority authority, String nonce) {
+    // Another node would refuse the signature, which covers this node's nonce.
+    AdminClient pinnedClient = client.pinLastEndpoint();
+    try {
+      pinnedClient.call(
+          BootstrapMethods.FOUND_CLUSTER,
+          SignedBootstrap.create(authority, nonce, target.accessKey(), target.secretKey()));
+    } catch (AdminException e) {
+      if (e.getStatusCode() != AdminException.BAD_REQUEST
+          || pinnedClient.call(BootstrapMethods.GET_STATE, new Empty()).nonce().equals(nonce)) {
+        throw e;
+      }
+      throw new AdminException(AdminException.UNAVAILABLE, "The node has restarted.");
     }
   }
 }
