@@ -92,7 +92,7 @@ senders, so the lowest delay of five has a fifth of the noise. The coordinator n
 | **Less two fifths** | 29 to 52 ms | 84% once, else 96 to 99% |
 | The second lowest, less three fifths | 31 to 56 ms | 51 to 99% |
 
-Fewer than three active senders still fill the queue under such jitter.
+Fewer than three active senders still fill the queue under such jitter. With more, about one interval of 10 s in twenty still has a full queue.
 
 ## A model of sockets
 
@@ -111,17 +111,35 @@ A link heals from 20 Mbps to 1 Gbps. The figures are the seconds of link time lo
 | Before | 3.2 | 2.7 | 4.1 | 5 ms; 46 with sockets |
 | Both fixes; growth ignores 15 ms of queue, not 60 | 3.2 | 2.7 | 3.0 | 5 ms |
 | Pulses every 0.3 s, twice the slope, a window of 0.1 s during fast growth, and no overbooking for a falling rate | 2.0 | 1.9 | 2.2 | 7 ms |
-| **Growth ignores 6 ms; recovery from 1.5% above the plateau** | 1.8 | 1.8 | 2.1 | 7 ms |
+| **Recovery from 1.5% above the plateau** | 1.8 | 1.7 | 2.1 | 7 ms |
+| Not kept: growth ignores only 6 ms | 1.8 | 1.8 | 2.1 | 7 ms |
 | Not kept: pulses of 4 ms, recovery from 1%, three times the slope | 1.8 | 1.5 | 1.9 | 8 to 9 ms; 17 under `JITTER` |
 
 A pulse sends 3% too much for 0.1 s and then stops without waiting for feedback. So it queues hardly more than the former probe, and answers after 0.35 s instead of 1.2.
-The fourth second now delivers 93 to 98% of the link, against 40 to 89%. A tolerance that follows the measured jitter gained nothing.
+The fourth second now delivers 92 to 99% of the link, against 40 to 89%. A tolerance that follows the measured jitter gained nothing.
 
-`DELAY_SPIKES`, `SATURATED_CPUS`, `TOKEN_BUCKET` and `AVERAGED_SHARES` gain 0.7 to 1.3 s. `PAUSES` still loses 3.5 s, and `CHANGING_SHARES` 3.7 s, as before. The p99 queue of
+On a draft, `SATURATED_CPUS`, `TOKEN_BUCKET` and `AVERAGED_SHARES` gained 0.7 to 1.3 s. `PAUSES` still lost 3.5 s instead of 4.3, and `CHANGING_SHARES` 3.7 s, as before.
+`DELAY_SPIKES` loses 3.0 s instead of 3.4: jitter can hide a pulse's queue and fake a recovery, so such links get no pulses. The p99 queue of
 the slow link rose from 14 to 22 ms under `PAUSES`, and from 37 to 44 ms under `SATURATED_CPUS`.
 
 A worker's window also doubled per round trip, while the pacer triples. It now triples while units take less than a third of its target latency. In virtual time it
 reaches 138 MB instead of 44 MB, 600 ms after its first step.
 
 **What limits it.** Feedback takes a round trip and the filter's 50 ms. Tripling per step, a rise by 50 times takes 1.1 s, after up to 0.6 s until the next pulse and 0.7 s of confirmation. Without a former
-rate to stop at, the last step queues over 25 ms for 0.7 to 1 s; with one, for 0.15 s. Growth slow enough for 25 ms, 10% per step, would take 10 s.
+rate to stop at, the last step queues over 25 ms for 0.7 to 1.2 s; with one, for 0.2 s. Growth slow enough for 25 ms, 10% per step, would take 10 s.
+
+## Two regressions that all tests had passed
+
+A trace of a detour and more seeds showed them after the first commit.
+
+| Case in the model | Before | First commit | Now | Cause |
+|---|---|---|---|---|
+| Seconds lost by a first backlog, after 20 s of light use with spikes of 20 ms | 1.8 | 6.5 | 1.7 | Ignoring only 6 ms let a spike end the start, and set a plateau at 50 Mbps |
+| The same with spikes of 40 ms | 7.9 | 7.8 | 4.6 | Any first delay set a plateau. A brief one on a lightly used link no longer does. |
+| Link used 15 s after a healing, on starved machines; worst of 20 seeds | 51% | 3% | 69% | Senders compared their own noisy queue with the pooled one, and limited themselves |
+
+Requiring a used link for every queue, not only the first, left wrong plateaus in place and failed three tests.
+
+The cap for queues per machine also engaged behind one queue, in one seed of twelve, and cost 2.6 points. A sender whose first probes met a queue took it for the path, and so reported none. It now reports
+only after that queue has ended. Wrong guesses were the end of a long queue, and outdated reports; ending the cap on a common queue of 8 ms cost `CHANGING_SHARES` a p99 of 29 ms. In one real run at a load average
+of 180 the cap engaged all the same, and the drain held 88%.

@@ -221,6 +221,26 @@ class PacerModelTest {
     assertThat(6 * (1 - score.utilization())).as("lost seconds of link time").isLessThan(2.5);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {20, 40})
+  void fillsAnUnknownLinkThatHasMetDelaySpikesUnderLightUse(double spikeMillis) {
+    Score score =
+        computeMeanScore(
+            seed -> {
+              var cluster = new ModelCluster(SENDER_COUNT, seed);
+              cluster.commonDelayMillis = spikeMillis;
+              for (int index = 0; index < 100; index++) {
+                cluster
+                    .getNode(1 + index % SENDER_COUNT)
+                    .startTransfer(100_000, /* isRead= */ true, () -> {});
+                cluster.runFor(0.2);
+              }
+              return cluster.startBacklog().runFor(10);
+            });
+
+    assertThat(10 * (1 - score.utilization())).as("lost seconds of link time").isLessThan(5);
+  }
+
   @Test
   void emptiesAStandingQueueAfterAStartAboveTheCapacity() {
     for (long seed = 1; seed <= SEED_COUNT; seed++) {

@@ -175,11 +175,12 @@ final class LinkCoordinator {
       unequalQueuesNanos = nowNanos;
     }
     senders
-        .findLinkQueue()
+        .findTypicalQueue()
         .ifPresent(
             sample -> {
+              // Senders compare their own queues with it, so it must have the same noise.
               queueSeconds = sample.queueSeconds();
-              controller.recordQueue(sample, nowNanos);
+              controller.recordQueue(senders.findQueueUnderJitter().orElse(sample), nowNanos);
             });
     controller.assumeCapacity(
         INITIAL_BYTES_PER_SECOND * Math.max(1, senders.getSenderCount() / 5.0));

@@ -51,6 +51,9 @@ final class LinkSender {
   /** A new coordinator needs this long to hear of all senders. */
   private static final long HANDOVER_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** The link's queue may be an outdated one, if no other sender reports. */
+  private static final long MAX_FIRST_QUEUE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final String targetRegion;
   private final boolean isRateFixed;
   private final RpcClient client;
@@ -80,6 +83,8 @@ final class LinkSender {
   private long reportedNanos;
   private long probedNanos;
   private long activeNanos;
+  private long unmeasuredNanos;
+  private boolean knowsPathDelay;
 
   LinkSender(
       RpcNodeOptions options,
@@ -228,7 +233,7 @@ final class LinkSender {
     reportedBytes += sentByteCount;
     reportedNanos = nowNanos;
     pacedBytes.increment((double) sentByteCount);
-    Optional<QueueEstimate> queue = prober.findQueue();
+    Optional<QueueEstimate> queue = findQueue(nowNanos);
     queueSeconds = queue.map(QueueEstimate::queueSeconds).orElse(0.0);
     queue.ifPresent(own -> machineLimit.recordQueue(own.toSample(), share, nowNanos));
 
@@ -261,6 +266,18 @@ final class LinkSender {
                 .setNoiseSeconds(own.noiseSeconds())
                 .setQueueAgeNanos(nowNanos - own.sentNanos()));
     return request.build();
+  }
+
+  /** First probes that meet a queue take it for the path, so they count only after its end. */
+  private Optional<QueueEstimate> findQueue(long nowNanos) {
+    Optional<QueueEstimate> queue = prober.findQueue();
+    if (queue.isEmpty()) {
+      unmeasuredNanos = nowNanos;
+    } else if (share.getQueueSeconds() < RateController.SHORT_QUEUE_SECONDS
+        || nowNanos - unmeasuredNanos > MAX_FIRST_QUEUE_NANOS) {
+      knowsPathDelay = true;
+    }
+    return knowsPathDelay ? queue : Optional.empty();
   }
 
   /** Returns the rate that sends all waiting bytes within {@code horizon}. */

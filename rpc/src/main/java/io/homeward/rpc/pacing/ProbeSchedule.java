@@ -111,6 +111,11 @@ final class ProbeSchedule {
     backoff = 1;
   }
 
+  /** Resumes the fast growth of an unknown link. */
+  void clearPlateau() {
+    plateauRate = 0;
+  }
+
   void raiseExpectedRate(double bytesPerSecond) {
     expectedRate = Math.max(expectedRate, bytesPerSecond);
   }
@@ -145,8 +150,9 @@ final class ProbeSchedule {
     return Math.min(maxGain, gain + recoveryGain);
   }
 
+  /** Jitter can hide a pulse's queue, which would look like a faster link. */
   private boolean usesPulses() {
-    return isDegraded(expectedRate) && !isRough;
+    return isDegraded(expectedRate) && !isRough && jitterSeconds < PULSE_GAIN * PULSE_SECONDS;
   }
 
   private boolean isDegraded(double normalRate) {
@@ -164,7 +170,9 @@ final class ProbeSchedule {
   void recordEmptyQueue(double capacity, double seconds) {
     secondsSinceProbe += seconds;
     jitterSeconds *= Math.exp(-seconds / JITTER_DECAY_SECONDS);
-    if (isDegraded(confirmedRate) && capacity > DEGRADED_FRACTION * confirmedRate) {
+    if (isDegraded(confirmedRate)
+        && capacity > DEGRADED_FRACTION * confirmedRate
+        && capacity > plateauRate * (1 + 2 * PULSE_GAIN)) {
       plateauRate = confirmedRate;
     }
     if (!isProbing) {

@@ -13,7 +13,7 @@ import java.util.ArrayDeque;
  */
 final class RateController {
   private static final double MIN_BYTES_PER_SECOND = 125_000;
-  private static final double SHORT_QUEUE_SECONDS = 0.001;
+  static final double SHORT_QUEUE_SECONDS = 0.001;
 
   /** A longer queue may be a full one, which hides by how much the link is overloaded. */
   private static final double LONG_QUEUE_SECONDS = 0.03;
@@ -30,7 +30,7 @@ final class RateController {
   private static final double BUSY_WINDOW_SECONDS = 0.8;
 
   /** A longer delay ends even the fastest growth. */
-  private static final double MAX_IGNORED_QUEUE_SECONDS = 0.006;
+  private static final double MAX_IGNORED_QUEUE_SECONDS = 0.015;
 
   /** A queue that keeps more than this fraction over the window is standing. */
   private static final double STANDING_FRACTION = 0.7;
@@ -73,6 +73,9 @@ final class RateController {
 
   private boolean isLossy;
   private boolean isCongested;
+
+  /** Whether this is the link's first queue, and the senders are far below its assumed capacity. */
+  private boolean isUnusedLink;
 
   /** Whether the queue tells of the capacity. A brief one that no probe has caused does not. */
   private boolean isConfirmed;
@@ -147,11 +150,12 @@ final class RateController {
         isCongested ? Math.min(probes.getOnsetCapacity(), rates.allowed()) : rates.allowed();
     capacity = Math.max(capacity, Math.min(deliveredRate, maxCapacity));
     updateCongestion(sample, deliveredRate, nowNanos);
+    isUnusedLink &= rates.sent() < TESTED_FRACTION * capacity;
     isConfirmed =
         isCongested
             && (isConfirmed
                 || isLossy
-                || rates.allowed() > capacity * (1 - ProbeSchedule.HEADROOM / 2)
+                || (!isUnusedLink && rates.allowed() > capacity * (1 - ProbeSchedule.HEADROOM / 2))
                 || getSeconds(onset, sample) > 2 * WINDOW_SECONDS);
     // Toward the end of a queue, parts of the link are idle.
     boolean isEnding =
@@ -189,6 +193,9 @@ final class RateController {
       peakQueueSeconds = Math.max(peakQueueSeconds, queueSeconds);
       peakTailSeconds = Math.max(peakTailSeconds, sample.tailSeconds());
       isCongested = isLossy || queueSeconds > SHORT_QUEUE_SECONDS;
+      if (!isCongested && isUnusedLink && !isConfirmed) {
+        probes.clearPlateau();
+      }
       if (!isCongested && sample.sentNanos() - reactionNanos <= 0) {
         // The delay ended before the rate dropped, so it was jitter, and a probe goes on.
         probes.recordJitter(peakTailSeconds);
@@ -217,6 +224,7 @@ final class RateController {
       overshootFloor = isOvershoot ? OVERSHOOT_FLOOR * Math.min(capacity, peakDeliveredRate) : 0;
       onset = sample;
       reactionNanos = nowNanos;
+      isUnusedLink = probes.getPlateauRate() == 0;
       probes.recordQueueStart(capacity);
     }
   }

@@ -104,15 +104,11 @@ final class SenderTable {
     return reportsByNodeId.values().stream().map(Report::request).mapToDouble(getValue);
   }
 
-  Optional<QueueSample> findLinkQueue() {
-    return findQueueUnderJitter().or(this::findTypicalQueue);
-  }
-
   /**
    * Jitter only lengthens a delay, and differs between senders. So while it is strong, their lowest
    * delay measures a common queue much better than each of them can.
    */
-  private Optional<QueueSample> findQueueUnderJitter() {
+  Optional<QueueSample> findQueueUnderJitter() {
     List<Report> ascending =
         reportsByNodeId.values().stream()
             .filter(each -> each.request.hasQueueSeconds() && each.isActive())
@@ -134,7 +130,7 @@ final class SenderTable {
   }
 
   /** Returns a quantile of the queues, with each report weighted by its sender's rate. */
-  private Optional<QueueSample> findTypicalQueue() {
+  Optional<QueueSample> findTypicalQueue() {
     List<Report> ascending =
         reportsByNodeId.values().stream()
             .filter(each -> each.request.hasQueueSeconds())
