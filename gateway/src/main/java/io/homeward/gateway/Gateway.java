@@ -57,6 +57,8 @@ import io.homeward.protocol.object.Tag;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
+import io.homeward.shard.api.BucketRef;
+import io.homeward.shard.api.KeyHash;
 import io.homeward.shard.api.LifecycleRules;
 import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.shard.client.IndexClient;
@@ -184,8 +186,19 @@ public final class Gateway implements ObjectStore {
 
   @Override
   public CompletableFuture<RequestPermit> admitRequest(
-      String accessKeyId, String bucketName, RequestKind kind) {
-    return admission.admitRequest(accessKeyId, findHomeRegion(bucketName), kind);
+      String accessKeyId, String bucketName, String key, RequestKind kind) {
+    ClusterSnapshot snapshot = context.clusterView().getSnapshot();
+    Bucket bucket = snapshot.findBucket(bucketName).orElse(null);
+    boolean isWrite = kind == RequestKind.WRITE || kind == RequestKind.BULK_WRITE;
+    if (!isWrite
+        || key.isEmpty()
+        || bucket == null
+        || snapshot.getShards(bucket.getHomeRegion()).isEmpty()) {
+      return admission.admitRequest(accessKeyId, findHomeRegion(bucketName), kind);
+    }
+    var reference = new BucketRef(bucket.getId(), bucket.getHomeRegion(), snapshot.getVersion());
+    return admission.admitWrite(
+        accessKeyId, bucket.getHomeRegion(), kind, KeyHash.getShardId(snapshot, reference, key));
   }
 
   @Override

@@ -106,7 +106,7 @@ class BackpressureTest {
       permits.add(
           fixture
               .gateway
-              .admitRequest("key", fixture.getAccess().bucket().getName(), kind)
+              .admitRequest("key", fixture.getAccess().bucket().getName(), "object", kind)
               .thenAccept(
                   permit -> fixture.scheduler.schedule(fixture.index.writeDelay, permit::release)));
       fixture.scheduler.runFor(Duration.ofMillis(1));

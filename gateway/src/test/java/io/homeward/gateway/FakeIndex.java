@@ -202,6 +202,11 @@ final class FakeIndex implements IndexClient {
   }
 
   @Override
+  public long getWriteDelayNanos(int shardId) {
+    return writeDelay.toNanos();
+  }
+
+  @Override
   public long getQueueDelayNanos(String homeRegion, IndexQueue queue) {
     return queue == IndexQueue.WRITES ? writeDelay.toNanos() : 0;
   }

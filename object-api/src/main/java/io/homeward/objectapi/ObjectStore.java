@@ -30,10 +30,10 @@ import java.util.function.Consumer;
 public interface ObjectStore {
   /**
    * Completes when a request may start, or fails with {@code SLOW_DOWN}. {@code accessKeyId} is
-   * empty for an anonymous request. The bucket need not exist.
+   * empty for an anonymous request. The bucket need not exist, and {@code key} may be empty.
    */
   CompletableFuture<RequestPermit> admitRequest(
-      String accessKeyId, String bucketName, RequestKind kind);
+      String accessKeyId, String bucketName, String key, RequestKind kind);
 
   /** Returns false if {@link #tryShedRequest} would return false for every request. */
   boolean isShedding();

@@ -199,7 +199,7 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<RequestPermit> admitRequest(
-      String accessKeyId, String bucketName, RequestKind kind) {
+      String accessKeyId, String bucketName, String key, RequestKind kind) {
     if (refusedKinds.contains(kind)) {
       return fail(Reason.SLOW_DOWN);
     }

@@ -173,6 +173,10 @@ final class Flow {
     return !waitingRequests.isEmpty();
   }
 
+  boolean isLimited() {
+    return limit.isSet() || hasWaitingRequests();
+  }
+
   boolean isIdle(long nowNanos) {
     return !hasWaitingRequests() && arrivals.getValue(nowNanos) < 0.01;
   }

@@ -19,6 +19,16 @@ public record PathDelays(IndexClient index, UploadService uploads)
   }
 
   @Override
+  public boolean isShardSilent(int shardId) {
+    return !index.hasAnsweredWithin(shardId, Deadlines.MAX_START_WAIT);
+  }
+
+  @Override
+  public long getShardNanos(int shardId) {
+    return index.getWriteDelayNanos(shardId);
+  }
+
+  @Override
   public long getNanos(String homeRegion, RequestKind kind) {
     long writeNanos =
         uploads.getAppendDelayNanos(homeRegion)

@@ -50,6 +50,15 @@ public final class RequestAdmission {
     default boolean isSilent(String homeRegion) {
       return false;
     }
+
+    /** Returns the queueing delay of writes in one shard. */
+    default long getShardNanos(int shardId) {
+      return 0;
+    }
+
+    default boolean isShardSilent(int shardId) {
+      return false;
+    }
   }
 
   private record FlowKey(String accessKeyId, String homeRegion, RequestKind kind) {}
@@ -61,6 +70,7 @@ public final class RequestAdmission {
   private final LoopDelayProbe loopDelay;
   private final Map<RequestKind, Counter> refusalCounters = new EnumMap<>(RequestKind.class);
   private final Map<FlowKey, Flow> flows = new LinkedHashMap<>();
+  private final ShardFlows shardFlows;
   private final DecayingSum burstCost = new DecayingSum(Duration.ofSeconds(1));
   private final DecayingSum sustainedCost = new DecayingSum(Duration.ofSeconds(10));
   private long updatedNanos;
@@ -77,6 +87,7 @@ public final class RequestAdmission {
     this.scheduler = scheduler;
     this.random = random;
     this.pathDelay = pathDelay;
+    shardFlows = new ShardFlows(pathDelay, this::createFlow);
     Timer loopWait = WaitStage.EVENT_LOOP.register(meters);
     loopDelay = new LoopDelayProbe(scheduler, nanos -> loopWait.record(nanos, NANOSECONDS));
     updatedNanos = scheduler.getNanoTime();
@@ -97,12 +108,28 @@ public final class RequestAdmission {
     updateLimitsIfDue();
     long nowNanos = scheduler.getNanoTime();
     Flow flow =
-        flows.computeIfAbsent(
-            new FlowKey(accessKeyId, homeRegion, kind),
-            _ -> new Flow(scheduler, random, kind, () -> countRefusal(kind)));
+        flows.computeIfAbsent(new FlowKey(accessKeyId, homeRegion, kind), _ -> createFlow(kind));
     recordCost(flow, nowNanos);
-    CompletableFuture<RequestPermit> permit = flow.admitRequest(nowNanos);
+    return startTimerIfWaiting(flow.admitRequest(nowNanos));
+  }
 
+  /** Like {@link #admitRequest}, for a write that {@code shardId} must also have room for. */
+  public CompletableFuture<RequestPermit> admitWrite(
+      String accessKeyId, String homeRegion, RequestKind kind, int shardId) {
+    return admitRequest(accessKeyId, homeRegion, kind)
+        .thenCompose(
+            permit ->
+                startTimerIfWaiting(
+                    shardFlows.admitWrite(
+                        permit, accessKeyId, shardId, kind, scheduler.getNanoTime())));
+  }
+
+  private Flow createFlow(RequestKind kind) {
+    return new Flow(scheduler, random, kind, () -> countRefusal(kind));
+  }
+
+  private CompletableFuture<RequestPermit> startTimerIfWaiting(
+      CompletableFuture<RequestPermit> permit) {
     if (!permit.isDone() && !isTimerRunning) {
       isTimerRunning = true;
       scheduler.schedule(UPDATE_INTERVAL, this::handleTimer);
@@ -140,7 +167,9 @@ public final class RequestAdmission {
   /** Runs only while requests wait, since nothing else may wake them. */
   private void handleTimer() {
     updateLimitsIfDue();
-    isTimerRunning = flows.values().stream().anyMatch(Flow::hasWaitingRequests);
+    isTimerRunning =
+        flows.values().stream().anyMatch(Flow::hasWaitingRequests)
+            || shardFlows.hasWaitingRequests();
     if (isTimerRunning) {
       scheduler.schedule(UPDATE_INTERVAL, this::handleTimer);
     }
@@ -177,6 +206,7 @@ public final class RequestAdmission {
         flow.update(delayNanos, load, elapsedSeconds, scheduler.getNanoTime());
       }
     }
+    shardFlows.updateLimits(isBusy, elapsedSeconds, scheduler.getNanoTime());
     isShedding = flows.values().stream().anyMatch(flow -> flow.isShedding(nowNanos));
   }
 }

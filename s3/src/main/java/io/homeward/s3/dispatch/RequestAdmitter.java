@@ -33,6 +33,7 @@ final class RequestAdmitter {
             .admitRequest(
                 context.caller().getAccessKeyId(),
                 context.request().bucketName(),
+                context.request().key(),
                 classifyRequest(operation, context.request()));
     boolean isQueued = !admission.isDone();
     return admission.thenCompose(

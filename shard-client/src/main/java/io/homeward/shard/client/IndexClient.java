@@ -128,6 +128,9 @@ public interface IndexClient {
   /** Returns the mean delay that the leaders in {@code homeRegion} have just reported, or 0. */
   long getQueueDelayNanos(String homeRegion, IndexQueue queue);
 
+  /** Returns the same for the writes of one shard. */
+  long getWriteDelayNanos(int shardId);
+
   /** Returns whether any shard of {@code homeRegion} has had a leader in the last seconds. */
   default boolean isReachable(String homeRegion) {
     return hasAnyShardAnsweredWithin(homeRegion, Deadlines.UNREACHABLE_SILENCE);

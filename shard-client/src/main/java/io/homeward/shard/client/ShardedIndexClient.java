@@ -257,6 +257,11 @@ public final class ShardedIndexClient implements IndexClient {
   }
 
   @Override
+  public long getWriteDelayNanos(int shardId) {
+    return router.getWriteDelayNanos(shardId);
+  }
+
+  @Override
   public boolean hasAnyShardAnsweredWithin(String homeRegion, Duration age) {
     return getSnapshot().getShards(homeRegion).stream()
         .anyMatch(shard -> hasAnsweredWithin(shard.getId(), age));

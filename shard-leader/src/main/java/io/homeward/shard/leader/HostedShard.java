@@ -16,8 +16,14 @@ import java.util.function.Function;
 record HostedShard(
     Scheduler scheduler, CompletableFuture<ShardReplica> replica, Semaphore writePermits) {
 
-  /** About a second of a leader's work, so that the accepted writes meet their deadlines. */
+  /** What a replica holds during an election: about a second of the highest rate. */
   private static final int MAX_PENDING_WRITE_COUNT = 32_768;
+
+  /** About a second of a starved leader's work, so that accepted writes meet their deadlines. */
+  private static final int MAX_LEADER_WRITE_COUNT = 8192;
+
+  private static final Envelope<ShardResponse> OVERLOADED =
+      Envelope.of(ShardResponse.newBuilder().setIsOverloaded(true).build());
 
   HostedShard(Scheduler scheduler, CompletableFuture<ShardReplica> replica) {
     this(scheduler, replica, new Semaphore(MAX_PENDING_WRITE_COUNT));
@@ -33,8 +39,12 @@ record HostedShard(
         : replica.thenComposeAsync(operation, scheduler);
   }
 
-  /** The refusal is an empty response, since only a logged result settles a write. */
+  /** A refusal has no result, since only a logged result settles a write. */
   CompletableFuture<Envelope<ShardResponse>> serveWrite(ShardRequest request) {
+    int pendingCount = MAX_PENDING_WRITE_COUNT - writePermits.availablePermits();
+    if (pendingCount >= MAX_LEADER_WRITE_COUNT && isLeader()) {
+      return CompletableFuture.completedFuture(OVERLOADED);
+    }
     if (!writePermits.tryAcquire()) {
       return CompletableFuture.completedFuture(Envelope.of(ShardResponse.getDefaultInstance()));
     }

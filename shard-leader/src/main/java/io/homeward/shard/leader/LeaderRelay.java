@@ -142,7 +142,7 @@ public final class LeaderRelay {
 
     /** Without a leader's answer the request waits for the next change of leadership. */
     private void handleAnswer(@Nullable Envelope<ShardResponse> answer) {
-      if (answer != null && answer.message().hasLeader()) {
+      if (answer != null && (answer.message().hasLeader() || answer.message().getIsOverloaded())) {
         finish(answer);
       }
     }

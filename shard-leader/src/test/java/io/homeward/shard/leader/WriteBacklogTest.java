@@ -53,13 +53,37 @@ class WriteBacklogTest {
     }
 
     scheduler.runFor(SimulatedIndex.ROUND_TRIP.plusMillis(40));
-    assertThat(answers).filteredOn(CompletableFuture::isDone).hasSize(32_768);
+    assertThat(answers).filteredOn(CompletableFuture::isDone).hasSize(8192);
     assertThat(
             scheduler.await(Futures.collectAll(answers)).stream()
                 .map(ObjectInfo::getVersion)
                 .distinct()
                 .count())
         .isEqualTo(36_000);
+  }
+
+  @Test
+  void repeatsRefusedWritesOnlyAtTheLeaderAndReportsTheOverload() {
+    client.put("key", "warm-up");
+    int leaderNodeId = cluster.consensus.getLeaderNodeId(shardId);
+    var relayedCount = new AtomicInteger();
+    cluster.network.setExtraDelay(
+        message -> {
+          if (message.body() instanceof ShardRequest request
+              && request.getCommand().hasWrite()
+              && message.targetNodeId() != leaderNodeId) {
+            relayedCount.incrementAndGet();
+          }
+          return Duration.ZERO;
+        });
+
+    startPuts(client, 16_000);
+    scheduler.runFor(SimulatedIndex.ROUND_TRIP.plusMillis(40));
+    assertThat(client.index.getWriteDelayNanos(shardId))
+        .isGreaterThan(Duration.ofMillis(300).toNanos());
+    scheduler.await(Futures.collectAll(answers));
+
+    assertThat(relayedCount).hasValue(0);
   }
 
   private void startPuts(SimulatedIndex.Client sender, int count) {

@@ -221,6 +221,11 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
     return routes.getQueueDelays(homeRegion);
   }
 
+  public long getWriteDelayNanos(int shardId) {
+    ShardRoute route = routes.findRoute(shardId);
+    return route == null ? 0 : route.getWriteDelay().getNanos(getScheduler().getNanoTime());
+  }
+
   public Optional<ShardClock> findClock(int shardId) {
     return Optional.ofNullable(routes.findRoute(shardId)).map(ShardRoute::getClock);
   }

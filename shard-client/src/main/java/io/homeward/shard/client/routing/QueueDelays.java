@@ -19,6 +19,7 @@ public final class QueueDelays {
       ShardRequest request,
       RequestClass requestClass,
       ShardResponse response,
+      DelayMeter shardWriteDelay,
       long lateNanos,
       long nowNanos) {
     long queueNanos = 1000L * response.getQueueMicros();
@@ -31,6 +32,7 @@ public final class QueueDelays {
       getMeter(IndexQueue.LOOKUPS).addSample(totalNanos + pacedNanos, nowNanos);
     } else if (request.getCommand().hasWrite() && requestClass == RequestClass.SMALL) {
       getMeter(IndexQueue.WRITES).addSample(totalNanos, nowNanos);
+      shardWriteDelay.addSample(totalNanos, nowNanos);
     }
   }
 

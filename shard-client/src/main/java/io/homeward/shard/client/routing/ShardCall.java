@@ -26,6 +26,9 @@ final class ShardCall {
   /** The latency estimate can exceed a request's deadline, which would leave it one attempt. */
   private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** The delay that an overloaded leader's refusal counts as. It exceeds admission's target. */
+  private static final long REFUSAL_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final RpcClient rpcClient;
   private final Scheduler scheduler;
   private final ShardRoute route;
@@ -40,6 +43,9 @@ final class ShardCall {
   private int lastNodeId;
   private int attemptCount;
   private int timedAttemptCount;
+
+  /** Whether the leader refused the last attempt, so that a relay would only add to its load. */
+  private boolean isLeaderOverloaded;
 
   /** {@code createRequest} runs for each attempt, so that it can use the latest clock sample. */
   ShardCall(
@@ -82,7 +88,11 @@ final class ShardCall {
         Math.min(route.getHedgeDelayNanos(), MAX_HEDGE_DELAY_NANOS)
             + requestClass.getExtraDelayNanos()
             + timedAttemptCount * RETRY_DELAY_NANOS);
-    lastNodeId = attemptCount == 0 ? route.getPreferredNodeId() : route.getNodeIdAfter(lastNodeId);
+    lastNodeId =
+        attemptCount == 0 || isLeaderOverloaded
+            ? route.getPreferredNodeId()
+            : route.getNodeIdAfter(lastNodeId);
+    isLeaderOverloaded = false;
     int attempt = ++attemptCount;
     int nodeId = lastNodeId;
     // Only the hedge of a lookup avoids the pacer, and so helps even if its node is alive.
@@ -112,7 +122,13 @@ final class ShardCall {
               nowNanos - sentNanos - route.getHedgeDelayNanos() - requestClass.getExtraDelayNanos();
           route
               .getQueueDelays()
-              .observeAnswer(request, requestClass, response.message(), lateNanos, nowNanos);
+              .observeAnswer(
+                  request,
+                  requestClass,
+                  response.message(),
+                  route.getWriteDelay(),
+                  lateNanos,
+                  nowNanos);
           if (requestClass == RequestClass.SMALL) {
             route.observeLatency(sentNanos, nowNanos);
           }
@@ -125,6 +141,10 @@ final class ShardCall {
         }
         return;
       }
+      if (response.message().getIsOverloaded()) {
+        route.observeAnswer(nodeId, nowNanos);
+        route.getWriteDelay().addSample(REFUSAL_DELAY_NANOS, nowNanos);
+      }
     }
     if (attempt == attemptCount) {
       holderNodeId = NO_NODE;
@@ -135,6 +155,7 @@ final class ShardCall {
     timer.cancel();
     // An empty response comes from a node that is overloaded or knows no leader.
     boolean isRefused = response != null && !response.message().hasLeader();
+    isLeaderOverloaded = response != null && response.message().getIsOverloaded();
     if (!isRefused && attemptCount < route.getHostNodeIds().size()) {
       sendAttempt();
     } else {

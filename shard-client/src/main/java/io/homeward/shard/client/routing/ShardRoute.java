@@ -3,6 +3,7 @@ package io.homeward.shard.client.routing;
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.common.load.DelayMeter;
 import io.homeward.common.load.HedgeBudget;
 import io.homeward.common.load.LatencyEstimator;
 import io.homeward.protocol.cluster.Shard;
@@ -34,6 +35,7 @@ final class ShardRoute {
   private final LatencyEstimator latency =
       new LatencyEstimator(INITIAL_LATENCY, Duration.ZERO, MIN_HEDGE_MARGIN);
   private final Map<Integer, Long> answerNanosByNodeId = new HashMap<>();
+  private final DelayMeter writeDelay = new DelayMeter();
   private final ShardClock clock = new ShardClock();
   private List<Integer> hostNodeIds;
   private int leaderNodeId;
@@ -162,6 +164,10 @@ final class ShardRoute {
     return queueDelays;
   }
 
+  DelayMeter getWriteDelay() {
+    return writeDelay;
+  }
+
   void observeCall() {
     hedgeBudget.recordCall();
   }
@@ -200,6 +206,8 @@ final class ShardRoute {
         isRelayed
             ? SILENCE_NANOS
             : Math.clamp(marginNanos, MIN_HEDGE_MARGIN.toNanos(), SILENCE_NANOS);
+    // A leader with a backlog answers in large batches, and hedges would add to the backlog.
+    silenceNanos = Math.max(silenceNanos, writeDelay.getNanos(nowNanos));
     return answerNanos == null ? 0 : Math.max(0, answerNanos + silenceNanos - nowNanos);
   }
 
