@@ -183,6 +183,17 @@ class SlowNodeTest {
     assertThat(listLeaders()).containsOnly(1);
   }
 
+  @Test
+  void handsNoShardToAFollowerThatLagsInIt() {
+    IntStream.rangeClosed(1, 4).forEach(shardId -> cluster.consensus.setStalled(shardId, 2, true));
+    stallRepeatedly(() -> 1, 300);
+
+    runFor(20);
+
+    assertThat(listLeaders()).containsOnly(3);
+    assertThat(leaderHistory).noneMatch(leaders -> leaders.contains(2));
+  }
+
   private void checkThatNoNodeIsSlowFor(int seconds) {
     for (int second = 0; second < seconds; second++) {
       runFor(1);

@@ -10,6 +10,8 @@ import java.util.List;
  *     ReplicatedGroup#setVoters}
  * @param unavailableNodeIds on the leader, the target voters that are unreachable or not yet
  *     voting; in state {@link State#AWAITING_VOTERS}, the voters that have not answered
+ * @param laggingNodeIds on the leader, the followers that apply entries more slowly than they
+ *     arrive
  * @param divergedNodeIds while no leader can form, the nodes whose logs belong to another history
  *     than the best log. A forced resume erases their replicas.
  * @param rowBytes the size of the table files
@@ -22,6 +24,7 @@ public record GroupStatus(
     List<Integer> voterNodeIds,
     List<Integer> targetVoterNodeIds,
     List<Integer> unavailableNodeIds,
+    List<Integer> laggingNodeIds,
     List<Integer> divergedNodeIds,
     long rowBytes,
     long commandsPerSecond) {

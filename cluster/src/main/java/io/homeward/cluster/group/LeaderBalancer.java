@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -251,8 +252,10 @@ public final class LeaderBalancer {
                 voter -> health.getHealth(voter).isAlive() && canLead(voter) && isSettled(voter))
             .toList();
     // A node that leaves or restarts needs a successor, even a slow one.
-    boolean acceptsSlowTarget = !canLead(nodeId) && targets.stream().allMatch(this::isSlow);
-    return targets.stream().filter(voter -> acceptsSlowTarget || !isSlow(voter));
+    Predicate<Integer> isSlowTarget =
+        voter -> isSlow(voter) || status.laggingNodeIds().contains(voter);
+    boolean acceptsSlowTarget = !canLead(nodeId) && targets.stream().allMatch(isSlowTarget);
+    return targets.stream().filter(voter -> acceptsSlowTarget || !isSlowTarget.test(voter));
   }
 
   private void transferLeadership(int groupId, int targetNodeId) {

@@ -7,7 +7,6 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
-import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
@@ -47,7 +46,7 @@ public final class RaftNode {
   private final RaftListener listener;
   private final NodeImpl node;
   private final ListenerStateMachine stateMachine;
-  private final NodeOptions options;
+  private final RaftSender.RoutedNodeOptions options;
   private final ElectionSchedule elections;
   private final SharedLogServices storage;
   private final RaftReceiver receiver;
@@ -280,6 +279,10 @@ public final class RaftNode {
     } catch (IllegalStateException notLeader) {
       return List.of();
     }
+  }
+
+  public List<Integer> listLaggingNodeIds() {
+    return options.listLaggingNodeIds();
   }
 
   public CompletableFuture<Void> addVoter(Member voter) {

@@ -90,7 +90,9 @@ final class RaftReceiver {
   }
 
   private @Nullable Message handleAppend(AppendEntriesRequest request, RpcRequestClosure closure) {
-    if (request.getEntriesCount() > 0 && isApplyQueueFull.getAsBoolean()) {
+    // Only a heartbeat has no data. An accepted probe would bring a whole window of refused
+    // entries.
+    if ((request.getEntriesCount() > 0 || request.hasData()) && isApplyQueueFull.getAsBoolean()) {
       return ErrorResponse.newBuilder().setErrorCode(RaftError.EBUSY.getNumber()).build();
     }
     return node.handleAppendEntriesRequest(deferCommit(request), closure);

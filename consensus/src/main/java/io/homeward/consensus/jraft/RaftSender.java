@@ -1,6 +1,7 @@
 package io.homeward.consensus.jraft;
 
 import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RpcOptions;
@@ -41,6 +42,7 @@ final class RaftSender implements RpcClient, AppendMessage.Source {
     private final BooleanSupplier isStalled;
     private final Supplier<List<Member>> listVoters;
     private final Map<Integer, Long> heartbeatMillisByNodeId = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> busyNanosByNodeId = new ConcurrentHashMap<>();
 
     RoutedNodeOptions(
         JraftRuntime runtime,
@@ -51,6 +53,16 @@ final class RaftSender implements RpcClient, AppendMessage.Source {
       this.runtime = runtime;
       this.groupId = groupId;
       this.isStalled = isStalled;
+    }
+
+    /** Returns the followers that have recently refused entries because of their backlog. */
+    List<Integer> listLaggingNodeIds() {
+      long nowNanos = System.nanoTime();
+      return busyNanosByNodeId.entrySet().stream()
+          .filter(busy -> nowNanos - busy.getValue() < LAGGING_NANOS)
+          .map(Map.Entry::getKey)
+          .sorted()
+          .toList();
     }
 
     /**
@@ -73,6 +85,9 @@ final class RaftSender implements RpcClient, AppendMessage.Source {
 
   /** JRaft would discard a heartbeat response after half an election timeout, yet it is valid. */
   private static final long MIN_TIMEOUT_MILLIS = 2000;
+
+  /** A follower that is far behind refuses entries more often than this. */
+  private static final long LAGGING_NANOS = Duration.ofSeconds(3).toNanos();
 
   private @Nullable RoutedNodeOptions options;
 
@@ -128,7 +143,15 @@ final class RaftSender implements RpcClient, AppendMessage.Source {
       Member target, RpcRequests.AppendEntriesRequest request) {
     long sendNanos = System.nanoTime();
     if (request.getEntriesCount() > 0 || request.hasData()) {
-      return sendRequest(target, APPEND_TYPE, request, getOptions().getRpcDefaultTimeout());
+      return sendRequest(target, APPEND_TYPE, request, getOptions().getRpcDefaultTimeout())
+          .thenApply(
+              response -> {
+                if (response instanceof RpcRequests.ErrorResponse error
+                    && error.getErrorCode() == RaftError.EBUSY.getNumber()) {
+                  getOptions().busyNanosByNodeId.put(target.getNodeId(), System.nanoTime());
+                }
+                return response;
+              });
     }
     return sendRequest(target, APPEND_TYPE, request, MIN_TIMEOUT_MILLIS)
         .thenApply(

@@ -33,7 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class LogApplier<C extends MessageLite, R> {
   private static final byte[] APPLIED_STATE_KEY = {Keys.RESERVED_PREFIX};
   private static final int FORMAT_VERSION = 1;
-  private static final long MAX_QUEUED_BYTES = 8 << 20;
+
+  /** About a second of a starved node's work. A new leader serves nothing until it is applied. */
+  private static final long MAX_QUEUED_BYTES = 2 << 20;
 
   private record ParsedEntry<C extends MessageLite, R>(
       EntryContext context,

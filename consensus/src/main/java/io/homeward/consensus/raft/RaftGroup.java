@@ -408,6 +408,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
         listNodeIds(voterState == null ? listVoters() : voterState.listVoters()),
         targetNodeIds,
         unavailableNodeIds,
+        instance == null ? List.of() : instance.getNode().listLaggingNodeIds(),
         divergedNodeIds,
         rowBytes,
         (long) recentCommands.getRate(scheduler.getNanoTime()));

@@ -100,6 +100,10 @@ final class InMemoryLog {
     }
   }
 
+  boolean isStalled(int nodeId) {
+    return stalledNodeIds.contains(nodeId);
+  }
+
   void setStalled(int nodeId, boolean isStalled) {
     if (isStalled) {
       stalledNodeIds.add(nodeId);

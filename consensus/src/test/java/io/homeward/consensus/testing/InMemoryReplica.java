@@ -215,6 +215,7 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
         voters,
         targets,
         targets.stream().filter(id -> !voters.contains(id) || !log.isRunning(id)).toList(),
+        voters.stream().filter(log::isStalled).toList(),
         List.of(),
         /* rowBytes= */ 0,
         /* commandsPerSecond= */ 0);
