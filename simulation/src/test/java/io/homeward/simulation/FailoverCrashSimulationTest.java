@@ -115,9 +115,7 @@ class FailoverCrashSimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = {"SOURCE_POWER", "TARGET_POWER"})
+  @EnumSource
   void forcesAFailoverAndRecovers(Victim selected) {
     victim = selected;
     long targetId =
