@@ -4,6 +4,7 @@
 # Measures a standby in fra of a versioned bucket in sin, under uploads in usw that overwrite keys.
 # STAGES selects among these, which run in this order (default: all):
 #   seed      uploads without a standby, then the rates at which one gets those rows and bytes
+#   compare   uploads into that bucket and into one without a standby, alternately, three times each
 #   follow    uploads with the standby, and the lags of its rows and bytes
 #   backlog   the same over links of SLOW_LINK (default: 10Mbps), so that bytes fall behind
 #   outage    uploads while fra is cut off
@@ -42,10 +43,22 @@ wait_for_catch_up() {
   wait_for_status '.state == "FOLLOWING" and .row_lag_s == 0 and .awaited_bytes + .primary_awaited_bytes == 0'
 }
 
+# Usage: call_s3 PATH CURL_OPTION...
+call_s3() {
+  call_cluster "$(jq --raw-output '.regions.sin.endpoints[0]' "$cluster_directory/cluster.json")/$1" \
+    --aws-sigv4 aws:amz:sin:s3 --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "${@:2}"
+}
+
+enable_versioning() {
+  call_s3 "$1?versioning=" --request PUT \
+    --data-binary '<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>'
+}
+
+# Usage: run_load DURATION [BUCKET]
 # Failed uploads are part of the result.
 run_load() {
   run_homeward bench --region usw --size "$size" --rate "$rate" --keys zipf --read-fraction 0 \
-    --warm-up 2s --duration "$1" | grep --invert-match '^{' || true
+    --bucket "${2:-clips}" --warm-up 2s --duration "$1" | grep --invert-match '^{' || true
 }
 
 set_standby_links() {
@@ -78,13 +91,28 @@ measure_lags() {
   ' "$cluster_directory/samples.json"
 }
 
+# Prints the time and the bytes that the storage nodes of sin have read, every second.
+sample_source_reads() {
+  local endpoints
+  mapfile -t endpoints < <(jq --raw-output '.nodes[] | select(.region == "sin") | .admin_endpoint + "/metrics"' \
+    "$cluster_directory/cluster.json")
+  while sleep 1; do
+    call_cluster "${endpoints[@]}" |
+      awk -v time="$EPOCHREALTIME" '/^homeward_storage_read_bytes/ { sum += $NF } END { printf "[%s, %.0f]\n", time, sum }'
+  done
+}
+
+# The rate of each second shows how much of the total is the start, which a large bucket does not notice.
 measure_seed() {
-  local usage start_time row_time region
+  local usage start_time row_time region sampler_pid
   local -A cpu_millis
   run_load "$duration"
   wait_for_drain
   usage=$(run_homeward bucket usage clips --json)
   for region in sin fra; do cpu_millis[$region]=$(get_region_cpu_millis "$region"); done
+  sample_source_reads >"$cluster_directory/reads.json" &
+  sampler_pid=$!
+  sleep 1
   start_time=$EPOCHREALTIME
   call_cluster "$admin_endpoint/api/buckets/standby/add" --header 'Content-Type: application/json' \
     --data '{"bucket": "clips", "region": "fra"}' >/dev/null
@@ -95,8 +123,22 @@ measure_seed() {
     --argjson all "$(jq -n "$EPOCHREALTIME - $start_time")" '
     "Seeded \(.version_count) versions: rows in \($rows * 10 | round / 10) s, bytes in \($all * 10 | round / 10) s, "
     + "\(.version_count / $all | round) a second, \(.bytes * 8 / 1e6 / $all | round) Mbps."' <<<"$usage"
+  kill "$sampler_pid"
+  jq --slurp --raw-output --argjson usage "$usage" '
+    "Read in each second, Mbps: \([.[:-1], .[1:]] | transpose | map((.[1][1] - .[0][1]) * 8 / 1e6 / (.[1][0] - .[0][0]) | round)). "
+    + "In all, \((last[1] - first[1]) * 100 / $usage.bytes | round)% of the bytes."' "$cluster_directory/reads.json"
   for region in sin fra; do
     echo "CPU in $region: $(($(get_region_cpu_millis "$region") - cpu_millis[$region])) ms"
+  done
+}
+
+compare_uploads() {
+  local bucket
+  call_s3 control --request PUT
+  enable_versioning control
+  for bucket in control clips control clips control clips; do
+    run_load "$duration" "$bucket" | sed --quiet "s/^put /$bucket /p"
+    wait_for_catch_up
   done
 }
 
@@ -144,12 +186,10 @@ measure_loss() {
 start_cluster --index-regions usw,fra --link-bandwidth "$link"
 credentials=$(jq --raw-output '.access_key + ":" + .secret_key' "$cluster_directory/cluster.json")
 admin_endpoint=$(jq --raw-output '[.nodes[] | select(.region == "fra")][0].admin_endpoint' "$cluster_directory/cluster.json")
-call_cluster "$(jq --raw-output '.regions.sin.endpoints[0]' "$cluster_directory/cluster.json")/clips?versioning=" \
-  --aws-sigv4 aws:amz:sin:s3 --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' --request PUT \
-  --data-binary '<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>'
+enable_versioning clips
 run_load "${WARM_UP:-20s}" >/dev/null
 
-for stage in ${STAGES:-seed follow backlog outage failover loss}; do
+for stage in ${STAGES:-seed compare follow backlog outage failover loss}; do
   echo "== $stage"
   if [[ $stage != seed ]]; then
     run_homeward bucket standby add clips --region fra >/dev/null
@@ -157,6 +197,7 @@ for stage in ${STAGES:-seed follow backlog outage failover loss}; do
   fi
   case $stage in
     seed) measure_seed ;;
+    compare) compare_uploads ;;
     follow) measure_lags ;;
     backlog) measure_backlog ;;
     outage) measure_outage ;;
