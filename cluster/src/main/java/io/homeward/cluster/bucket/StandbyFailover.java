@@ -52,7 +52,7 @@ public final class StandbyFailover {
    */
   private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(15);
 
-  /** About two batches, which a standby that keeps up takes within that timeout. */
+  /** About one batch, which a standby that keeps up takes within that timeout. */
   private static final long MAX_QUEUED_CHANGE_COUNT = 2048;
 
   /** Exceeds the numbers that the primary can have used unseen, also in a few resumes. */

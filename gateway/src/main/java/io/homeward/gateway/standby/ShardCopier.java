@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
 final class ShardCopier implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCopier.class);
 
-  private static final int PAGE_ROW_COUNT = 1024;
-  private static final int MAX_RUNNING_COUNT = 1024;
+  private static final int PAGE_ROW_COUNT = 2048;
+  private static final int MAX_RUNNING_COUNT = 2048;
   private static final long MIN_WINDOW_BYTES = 16 << 20;
 
   /**

@@ -37,9 +37,13 @@ final class AwaitedBytes {
   /** Does nothing if {@code number} is 0. */
   static void deleteRow(KeyValueBatch batch, long bucketId, long number) {
     AwaitedRow row = findRow(batch, bucketId, number);
-    if (row == null) {
-      return;
+    if (row != null) {
+      deleteRow(batch, bucketId, row);
     }
+  }
+
+  static void deleteRow(KeyValueBatch batch, long bucketId, AwaitedRow row) {
+    long number = row.getNumber();
     batch.delete(createRowKey(bucketId, number));
     AwaitedTotals.Builder totals = readTotals(batch, bucketId).toBuilder();
     if (totals.getRowCount() == 1) {

@@ -46,11 +46,12 @@ final class StandbyVersions {
           Rows.parseRow(ObjectRow.parser(), copy.getRow().toByteArray()).toBuilder()
               .setAttachment(attachment)
               .build();
-      if (index == 0) {
-        destroyNewestWhile(
-            batch, time, bucketId, key, newest -> getVersion(newest) > getVersion(row));
-      }
-      ObjectRow stored = putVersion(batch, time, KeyRows.read(batch, bucketId, key), row);
+      KeyRows rows =
+          index == 0
+              ? destroyNewestWhile(
+                  batch, time, bucketId, key, newest -> getVersion(newest) > getVersion(row))
+              : KeyRows.read(batch, bucketId, key);
+      ObjectRow stored = putVersion(batch, time, rows, row);
       addParts(batch, time, bucketId, key, stored, copy);
     }
     for (long version : update.getDestroyedVersionsList()) {
@@ -69,8 +70,7 @@ final class StandbyVersions {
       long version) {
     Predicate<ObjectRow> isStale = row -> row.getAttachment() != attachment;
     // A stale predecessor must not move to the object table, which the sweep may have passed.
-    destroyNewestWhile(batch, time, bucketId, key, isStale);
-    KeyRows rows = KeyRows.read(batch, bucketId, key);
+    KeyRows rows = destroyNewestWhile(batch, time, bucketId, key, isStale);
     ObjectRow row = rows.findByNumber(version);
     if (row != null && isStale.test(row)) {
       destroyVersion(batch, time, rows, row);
@@ -117,13 +117,17 @@ final class StandbyVersions {
       replaceVersion(batch, time, key, row, filled.build());
     }
     ownership.acquireRanges(batch, put.getFragmentsList());
-    AwaitedBytes.deleteRow(batch, bucketId, awaited.getNumber());
+    AwaitedBytes.deleteRow(batch, bucketId, awaited);
     return CommandResult.getDefaultInstance();
   }
 
   /** Returns {@code copy} as it is stored. */
   ObjectRow putVersion(KeyValueBatch batch, WriteTime time, KeyRows key, ObjectRow copy) {
-    ObjectRow local = key.findByNumber(getVersion(copy));
+    ObjectRow newest = findNewest(key);
+    ObjectRow local =
+        newest == null || getVersion(newest) < getVersion(copy)
+            ? null
+            : key.findByNumber(getVersion(copy));
     if (local != null) {
       ObjectRow row = VersionCopies.keepLocalBytes(copy, local).build();
       if (!row.equals(local)) {
@@ -135,7 +139,6 @@ final class StandbyVersions {
     // A key has one null version, so the source has destroyed any other.
     boolean isNull = !row.getInfo().getHasVersionId();
     ObjectRow destroyed = isNull ? key.findNoncurrentNullVersion() : null;
-    ObjectRow newest = findNewest(key);
     KeyState after;
     if (newest != null && getVersion(newest) > getVersion(row)) {
       after = new KeyState(newest, row);
@@ -221,7 +224,8 @@ final class StandbyVersions {
     return key.isNewest(row) ? new KeyState(row, null) : new KeyState(findNewest(key), row);
   }
 
-  private void destroyNewestWhile(
+  /** Returns the rows that remain. */
+  private KeyRows destroyNewestWhile(
       KeyValueBatch batch,
       WriteTime time,
       long bucketId,
@@ -231,7 +235,7 @@ final class StandbyVersions {
       KeyRows rows = KeyRows.read(batch, bucketId, key);
       ObjectRow newest = findNewest(rows);
       if (newest == null || !condition.test(newest)) {
-        return;
+        return rows;
       }
       destroyVersion(batch, time, rows, newest);
     }

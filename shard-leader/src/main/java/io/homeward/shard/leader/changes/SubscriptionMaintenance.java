@@ -52,6 +52,9 @@ final class SubscriptionMaintenance implements Cancellable {
   /** A backfill waits while its queue is longer, so it delays new changes only briefly. */
   private static final int MAX_BACKFILL_BACKLOG_ROW_COUNT = 2048;
 
+  /** A standby's queue has the batch that awaits its trim, the one in flight, and the next. */
+  private static final int MAX_SEEDING_BACKLOG_ROW_COUNT = 3 * 2048;
+
   private final ShardLoop loop;
   private final Scheduler scheduler;
   private final ClusterView view;
@@ -94,7 +97,10 @@ final class SubscriptionMaintenance implements Cancellable {
 
   private static boolean canContinueBackfill(Subscription subscription) {
     return !subscription.getBackfillCursor().isEmpty()
-        && subscription.getRowCount() < MAX_BACKFILL_BACKLOG_ROW_COUNT;
+        && subscription.getRowCount()
+            < (subscription.getSubscriber().hasEvents()
+                ? MAX_BACKFILL_BACKLOG_ROW_COUNT
+                : MAX_SEEDING_BACKLOG_ROW_COUNT);
   }
 
   private CompletableFuture<CommandResult> logPage(Subscription subscription) {

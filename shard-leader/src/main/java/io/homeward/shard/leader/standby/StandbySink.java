@@ -37,7 +37,8 @@ import java.util.concurrent.CompletableFuture;
  * versions as they are now, so a batch can be repeated.
  */
 public final class StandbySink implements ChangeSink {
-  private static final int MAX_ROW_COUNT = 1024;
+  /** One batch is in flight, so this and the round trip limit a shard's rate of seeding. */
+  private static final int MAX_ROW_COUNT = 2048;
 
   /** The batches of one snapshot, by standby shard, and what has to follow them. */
   private record Round(
