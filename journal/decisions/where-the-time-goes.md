@@ -7,3 +7,35 @@ One machine's disk ends at 450 MB/s and its cores at about 10,000 uploads/s, a s
 1. At 60,000 uploads/s and 25 Gbps into a 10 Gbps link, does the cost per upload stay flat, does the tail hold, and where
    does the time go? The machines are those of [0.2.0's second series](full-size-runs.md#second-series), whose disks just hold the run.
 2. Do 15 index nodes with 12 shards carry 300,000 commits/s, and refuse the excess without an election?
+
+## Method
+
+91 shared virtual machines: 5 index nodes, 48 nearby nodes and 16 load generators of 8 cores, and 22 home storage nodes of 4. The
+link is emulated, with 180 ms and 10 Gbps. All traffic passes user-space tunnels on the machines' own cores. Production's defaults,
+real disks, one run. `sample_machine.py` reads each machine's kernel counters, threads and metrics every second, and sends 50 UDP echoes.
+
+```sh
+X="--read-region usw --threads 4"
+WARM_UP_SECONDS=15 bundle/machines.sh run "$LINE_INDEX" /var/tmp results "10000 30 --size 1KB $X" \
+  "60000 30 --size 1KB --read-fraction 0.01 $X" "20000 24 $X" "60000 90 --read-fraction 0.01 $X" "0 175"
+```
+
+## First table: `b5cb36d5`
+
+The job is the burst of 90 s, at 60,000 uploads/s and 25 Gbps, and its copy home. "+N" is ms over 180. Shares are of the nearby machines' cores.
+
+| Phase | Took | Limit, and how it is counted | Half; 90%; last machine | Until the 90% | Why the last were last |
+|---|---|---|---|---|---|
+| **Whole job** | **241 s** | **203 s:** the 254 GB that were accepted, at 10 Gbps | | | |
+| Uploads | 90 s offered. **11.5% were refused,** and 615 failed otherwise. | 90 s, none refused | The gateways' last commit: 101; 101; 113 s | Node 19% (7% in the kernel), tunnels and other processes 20%, stolen 19%, idle 43%. Disks 64% busy at 200 MB/s; 1.8 Gbps in and 1.4 out. | A fault of the machines: from 70 s on, a third of the disks stalled for seconds. |
+| One upload in it | Typical +194. The slowest 1% were refused. | +10 on idle machines: three echoes of 2.4 to 3.1 ms, two syncs of 0.7, and the link's 1.6. **+49 with the echoes measured under this load,** whose p99 sum to +1,006. | p99 of the nearby write by gateway: 2.0; 3.3; 4.4 s | Waiting, p50 and p99: the nearby write 81 and 2,248 ms, of which a disk's sync is 1.7 and 868; the link +16 and +250; the index 10 and 67 | The machines' network: a bare nearby echo took 21 ms, and 496 at the p99. All gateways suffered, since each writes to eight peers. |
+| One upload of 1 KB, at 60,000/s | Typical +36; slowest 1% +251; none failed | +17 with that phase's echoes, whose p99 sum to +199 | p99 of the nearby write: 37; 137; 480 ms | Node 10%, other 12%, stolen 22%, idle 56%. Waiting: the nearby write 8 and 93 ms; the link +6 and +73; the index 10 and 45 | Slower machines. The last three lost 3.4 to 5.1 of their 8 cores to their hosts. A gateway's p99 correlates with its steal at 0.74. |
+| Drain after the burst | 151 s | 132 s: 166 GB at 10 Gbps | Senders 148; 149; 150 s. Receivers 150; 150; 151 s. | Node 3%, other 7%, stolen 11%, idle 79%. They wait for the link, which was 94% full from the 20th second. | No tail: all ended within 3 s. The first 20 s carried 48%, while the stalled disks recovered. |
+
+The echo sums are the client's hop, the replicas' hop, the index's hop and the link's excess. Percentiles do not add, so the sum of p99s is only a scale.
+
+The nodes took 93 cores for 53,000 uploads/s: 71 nearby, 13 in the index and 8 in the home's storage. The nearby event loops took 46, with a flat
+profile: system calls 26%, MD5 10%, TLS about 13%. Their disk threads took 15, two thirds of it in the kernel, and a quarter in syncs of growing files' inodes.
+
+**Release 0.3.0, next on the same machines,** refused 3.2%, had a p50 of +146, and took 95 cores for 58,000/s. It wrote twice the bytes to disk. Its disks
+did not stall as long, but it came second and may have found their blocks allocated, so this does not rank the releases. With 1 KB it had +29 and +324, on 65 cores against 59.
