@@ -7,6 +7,7 @@ import io.homeward.cluster.testing.TestMaps;
 import io.homeward.common.Cancellable;
 import io.homeward.consensus.Leadership;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -88,6 +89,25 @@ class LeaderBalancerTest {
     cluster.waitUntil(() -> cluster.getNode(1).getGroups().getLedGroupIds().isEmpty(), 5);
     cluster.scheduler.runFor(Duration.ofMinutes(1));
     assertThat(listLeaders(cluster)).doesNotContain(1);
+  }
+
+  @Test
+  void handsOverOneGatheredShardFirstBeforeARestart() {
+    SimulatedCluster cluster = createCluster(4);
+    cluster.scheduler.runFor(Duration.ofSeconds(20));
+    List<List<Integer>> leaderHistory = new ArrayList<>();
+    cluster.scheduler.scheduleRepeatedly(
+        Duration.ofMillis(100), () -> leaderHistory.add(listLeaders(cluster)));
+
+    cluster.scheduler.await(
+        cluster
+            .getNode(2)
+            .getTopology()
+            .changeNodes(node -> node.setIsRestartImminent(node.getId() == 1)));
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+
+    assertThat(leaderHistory).containsSubsequence(List.of(1, 1, 1, 2), List.of(2, 2, 2, 2));
+    assertThat(cluster.getNode(1).getGroups().getLedGroupIds()).isEmpty();
   }
 
   @ParameterizedTest(name = "blockedCallerCount={0}")

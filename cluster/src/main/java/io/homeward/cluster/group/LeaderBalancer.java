@@ -60,6 +60,9 @@ public final class LeaderBalancer {
   /** A slowness that has followed the leadership from another node is caused by the load. */
   private static final Duration INHERITED_SLOWNESS_DURATION = Duration.ofMinutes(5);
 
+  /** The rounds in which a planned successor leads only one shard. */
+  private static final int WARM_UP_ROUND_COUNT = 2;
+
   private final int nodeId;
   private final ClusterView view;
   private final HealthTable health;
@@ -72,6 +75,7 @@ public final class LeaderBalancer {
   private Goal goal = Goal.STAY;
   private long gatherAfterNanos;
   private int busyRoundCount;
+  private int handOverRoundCount;
   private int previousLedGroupCount;
   private long lastElectionNanos;
   private boolean wasSlow;
@@ -113,10 +117,15 @@ public final class LeaderBalancer {
       // For one election timeout, Raft also takes a dead predecessor for a live voter.
       return;
     }
-    if (isTooSlowToLead() || !canLead(nodeId)) {
+    if (isTooSlowToLead()) {
       ledGroupIds.forEach(this::handOverLeadership);
       return;
     }
+    if (!canLead(nodeId)) {
+      handOverGradually(ledGroupIds);
+      return;
+    }
+    handOverRoundCount = 0;
     List<Integer> unreachableGroupIds =
         ledGroupIds.stream().filter(reachability::isUnreachableInGroup).toList();
     if (!unreachableGroupIds.isEmpty()) {
@@ -142,6 +151,19 @@ public final class LeaderBalancer {
     List<Integer> ledGroupIds = groups.getLedGroupIds();
     if (ledGroupIds.size() <= previousLedGroupCount && isSettled(nodeId) && isTooSlowToLead()) {
       ledGroupIds.forEach(this::handOverLeadership);
+    }
+  }
+
+  /**
+   * A successor's code has never run, and delays its first commits. So one of the gathered shards
+   * goes first, and the others follow once that has compiled the code.
+   */
+  private void handOverGradually(List<Integer> ledGroupIds) {
+    int roundIndex = handOverRoundCount++;
+    if (goal != Goal.GATHER || ledGroupIds.size() == 1 || roundIndex >= WARM_UP_ROUND_COUNT) {
+      ledGroupIds.forEach(this::handOverLeadership);
+    } else if (roundIndex == 0) {
+      ledGroupIds.stream().max(Integer::compare).ifPresent(this::handOverLeadership);
     }
   }
 
@@ -198,7 +220,7 @@ public final class LeaderBalancer {
         : Goal.STAY;
   }
 
-  /** Gathered leaders move together, since each further transfer would delay commits again. */
+  /** Gathered leaders move to one successor, since each further transfer delays commits. */
   private void handOverLeadership(int groupId) {
     if (goal == Goal.GATHER && groupId != MAP_GROUP_ID) {
       gatherLeadership(groupId, /* ownShardCount= */ -1);
