@@ -1,15 +1,11 @@
 package io.homeward.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Comparators;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.homeward.bench.history.HistoryFile;
 import io.homeward.bench.history.ReceivedEvent;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,9 +27,6 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true,
     description = "Acts as a webhook, and prints the delay from each event's time to its arrival.")
 final class ReceiveEventsCommand implements Callable<Integer> {
-  private static final ObjectMapper JSON = new ObjectMapper();
-  private static final int MAX_CONNECTION_COUNT = 4096;
-
   @Spec private CommandSpec spec;
 
   @Option(names = "--host", defaultValue = "127.0.0.1", description = "The address to listen on.")
@@ -64,35 +57,19 @@ final class ReceiveEventsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    System.setProperty(
-        "sun.net.httpserver.maxIdleConnections", String.valueOf(MAX_CONNECTION_COUNT));
-    HttpServer server =
-        HttpServer.create(
-            new InetSocketAddress(host, port), MAX_CONNECTION_COUNT, "/", this::handleRequest);
-    server.start();
-    try {
+    try (var server = new WebhookServer(this::recordEvent)) {
+      server.listen(new InetSocketAddress(host, port));
       for (Duration left = duration;
           left.isPositive() && interval.isPositive();
           left = left.minus(interval)) {
         Thread.sleep(Comparators.min(left, interval));
         printInterval();
       }
-    } finally {
-      server.stop(0);
     }
     if (outputFile != null) {
       HistoryFile.write(outputFile, events);
     }
     return 0;
-  }
-
-  private void handleRequest(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      JSON.readTree(exchange.getRequestBody().readAllBytes())
-          .path("Records")
-          .forEach(this::recordEvent);
-      exchange.sendResponseHeaders(HttpURLConnection.HTTP_NO_CONTENT, -1);
-    }
   }
 
   private synchronized void recordEvent(JsonNode record) {
