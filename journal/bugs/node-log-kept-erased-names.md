@@ -11,3 +11,6 @@ is off by default because it holds key names, but this log is always on.
 
 **Test.** `EncryptionIT.rotatesTheMasterKey`. Its first assertion passed without the fix, because the log escapes slashes. The corrected
 pattern matches the log of that run. On a cluster, the name was in that log and in no other file.
+
+**Remainder.** The fix's reader found that the admin port logs each change's parameters, which for `standby recover` and the console's demo named
+objects. They no longer do (`LoggedParametersTest`, which was not run without the fix).

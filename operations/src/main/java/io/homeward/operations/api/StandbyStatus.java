@@ -40,7 +40,13 @@ public record StandbyStatus(
    * Asks for a page of the writes that only a former primary has. The first {@code cursor} is
    * empty.
    */
-  public record LostWriteRequest(String bucket, String prefix, String cursor) {}
+  public record LostWriteRequest(String bucket, String prefix, String cursor) {
+    /** Omits the names of objects, since changes are logged. */
+    @Override
+    public String toString() {
+      return "bucket=" + bucket;
+    }
+  }
 
   /**
    * A write that only a former primary has.

@@ -32,7 +32,13 @@ final class Demo {
       """;
 
   /** Names the gateways through which {@code key} is uploaded and played. */
-  public record Request(String key, String uploadNode, String playNode) {}
+  public record Request(String key, String uploadNode, String playNode) {
+    /** Omits the object's name, since changes are logged. */
+    @Override
+    public String toString() {
+      return "uploadNode=%s playNode=%s".formatted(uploadNode, playNode);
+    }
+  }
 
   public record Urls(String bucket, String uploadUrl, String playUrl) {}
 
