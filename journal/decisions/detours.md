@@ -111,4 +111,21 @@ new tunnels' handshakes was not measured.
 ## At 6,000 uploads/s
 
 One run on a quiet machine, in memory, failed no request. The longest waits were 1,061 ms for a cut in both directions, 1,042 ms for flaps, and 2,008 ms for a cut
-towards home, although repeated responses no longer count. The p50 was 325 ms in the interval of the cut, and 651 ms in the next. We did not look for the cause.
+towards home, although repeated responses no longer count. The p50 was 325 ms in the interval of the cut, and 651 ms in the next.
+
+**The cut towards home.** Home can still send, and any of its bytes counted as a working path: late responses, errors, and parts of the TLS records of repeated responses. One such read
+cancels a round of probes. On connections for small calls, only the response to a pending call now counts, and only up to the time at which it was due. `DetourTest` has late responses, and
+failed before. Which bytes did it at 6,000 uploads/s was not traced; at 300 there were none. At 1,500, all five gateways now switched 320 to 360 ms after their first probe.
+
+| One run each at 6,000 uploads/s | Both directions | Towards home | p50 in the next interval |
+|---|---|---|---|
+| Before, quiet | 1,061 ms | 2,008 ms | 651 ms |
+| After, on a host that kept the vCPUs waiting for 325 s in 190 s | 1,142 ms | 1,376 ms | 636 ms |
+
+So 1.2 s is still missed towards home. The design's budget is about 0.9 s, so the rest is a burst of repeated commits on connections that were idle, or the host.
+
+**The p50 on the detour** rises when the copies follow, 8 s after the cut. They fill both hops, since the uploads alone are 96% of a link. Of the 636 ms, 634 are spent between gateway and leader
+(`index_link`), so admission, the disks and consensus are ruled out. With a quarter of the uploads and of the bandwidth, the copies fill the hops just as well, but the p50 was 337 ms, and the pacers of both
+hops mostly saw queues below 15 ms. So it depends on the absolute rate, not on the link's use.
+
+`DetourIT` with 12 faults had no 503 in about 2,250 operations. The earlier ones stay unexplained. At load averages near 300, `detours.sh` got refusals even before its first fault.

@@ -143,3 +143,15 @@ Requiring a used link for every queue, not only the first, left wrong plateaus i
 The cap for queues per machine also engaged behind one queue, in one seed of twelve, and cost 2.6 points. A sender whose first probes met a queue took it for the path, and so reported none. It now reports
 only after that queue has ended. Wrong guesses were the end of a long queue, and outdated reports; ending the cap on a common queue of 8 ms cost `CHANGING_SHARES` a p99 of 29 ms. In one real run at a load average
 of 180 the cap engaged all the same, and the drain held 88%.
+
+## On a quiet machine again
+
+`SMALL_RATE=100 benchmarks/drain.sh 1500KB 3GB 180ms 1000Mbps`, one run each, with the first commit's pacer. The clock now starts when `dev link` returns, not at the first status, which was up to a second later.
+
+| The healed rate | Each second, % | Steady | p99 of small uploads |
+|---|---|---|---|
+| Known (`KNOWN_RATE=1`) | 2, 56, 97, 99, 94, 98 | 96.2% | +21 ms |
+| Never seen | 2, 59, 93, 99, 98, 97 | 97.3% | +101 ms |
+
+So the target is met for a link that returns to its former rate. For a new rate the drain meets it, and the uploads miss it by the one overshoot that is explained above.
+After a partition of 25 s, a link of 100 Mbps on a busy machine carried 100, 98 and 96% in the first three seconds that were sampled.
