@@ -1,8 +1,8 @@
-package io.homeward.operations.api;
+package io.homeward.operations.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.operations.console.Demo;
+import io.homeward.operations.api.StandbyStatus;
 import org.junit.jupiter.api.Test;
 
 /** The parameters of each change go to the node's log, which no erasure reaches. */
