@@ -66,6 +66,38 @@ So both add about a tenth, and the webhook nearly all of it. In an overload in w
 The profile is flat: the HTTP client has 3.8% of the samples, writing and trimming the rows on five replicas 2.6%, and `OutboxDelivery` about 1%. Moving that to the target's thread
 was therefore dropped. In a plain bucket, usage counters, settings and the check for subscribers have 0.8% of the samples. 10,000 uploads/s were not measured again.
 
+### The lag at 10,000 uploads/s
+
+On a quiet machine the events' p99 per 5 s ranged from 26 ms to 1.3 s, and versioning with a webhook cost 27 to 58% more CPU. The targets are 100 ms and 20%.
+The runs below had five home nodes in memory, 1 KB uploads at home and a load average of 180 to 450. So only their counts, and the threads' times
+from `schedstat`, mean anything.
+
+**First guess: the pages.** After one full page, each further page of 256 rows waited for a round of heartbeats. In `EventDeliveryTest`, with 100 ms for that
+round, 1,024 of a burst's 6,000 events had arrived when the test ended; now all have, because rows of the last 5 s are read locally. The limit was real, but it was not
+the bottleneck: the quiet machine still showed 21 ms to 1.7 s with this change alone, and 17 to 33% more CPU.
+
+**The bottleneck was the benchmark's receiver.** The JDK's HTTP server ran on one thread, at 60 to 100 µs per request. In two runs at 5,000 uploads/s that thread was running
+or runnable for 16.3 and 14.6 of 16 s, while the lag grew to 8 and 4 s. At that cost 10,000 events/s fill most of a core even on a quiet machine. It now
+runs on two Netty loops, at 40 µs per request in all. This changes the measurement, not the product: a slow webhook still builds a backlog, and should use `--batch-size`.
+
+**The CPU target stays missed.** In one profile at 4,000 uploads/s, these are the added shares of the nodes' samples without the compilers:
+
+| Work | Share |
+|---|---|
+| A versioned put reads the object row and the head row on five replicas; in a plain bucket only the leader reads one row | 4.0% |
+| The HTTP client, of which JSON is a quarter | 3.7% |
+| Writing and trimming the change rows, without their share of the write to RocksDB | 2.7% |
+| RocksDB's flushes and compactions | 16%, against 1% |
+
+The last is uneven: it was 110 to 140 µs per upload in three intervals of 16 s with events, and near 0 in the others. A change row and its tombstone fill the write
+buffer sooner, and a short run is charged for a whole flush or for none, which may explain the spread of 17 to 58%. Only runs of several minutes would give its mean.
+
+| Option, none built | Why not |
+|---|---|
+| Trust the leader's mark of a new key in a versioned bucket too | It saves about 2%, or 4% if the leader also tracks pending deletes. A wrong mark would lose a version. |
+| Skip the head row while the bucket has no delete marker | It helps only buckets in which nothing is ever deleted. |
+| Keep change rows in memory, and rebuild them from the log | It removes the rows' writes and their flushes, but changes the stored format and the snapshots. |
+
 ## The sequencer
 
 The first sequencer was the row's number from the shard's counter. The simulation broke it at its first seed with lost commits: a resume
