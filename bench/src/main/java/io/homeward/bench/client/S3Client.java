@@ -48,7 +48,7 @@ public final class S3Client {
   /** Leaves file descriptors to the JVM and the event loops. */
   private static final long MAX_CONNECTION_COUNT =
       ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-          ? system.getMaxFileDescriptorCount() / 10 * 9
+          ? (system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount()) / 10 * 9
           : Long.MAX_VALUE;
 
   private static final long MAX_IDLE_NANOS = Duration.ofSeconds(10).toNanos();
