@@ -10,6 +10,7 @@ import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.RequestKind;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,16 @@ class BackpressureTest {
     fixture.setFillRatio(0.69);
 
     assertThat(beginUploads(50, LARGE_SIZE)).allSatisfy(upload -> assertThat(upload).isCompleted());
+  }
+
+  @Test
+  @KnownBug(failureMessage = "last upload of a burst that exceeds all free space")
+  void refusesBurstBelowSoftWatermarkThatExceedsTheFreeSpace() {
+    fixture.setFillRatio(0.69);
+
+    assertThat(beginUploads(500, LARGE_SIZE).getLast())
+        .as("last upload of a burst that exceeds all free space")
+        .isCompletedExceptionally();
   }
 
   @Test

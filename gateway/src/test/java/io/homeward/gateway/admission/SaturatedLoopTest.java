@@ -69,6 +69,28 @@ class SaturatedLoopTest {
     assertThat(Duration.ofNanos(maxRefusalWaitNanos)).isLessThan(Duration.ofMillis(2100));
   }
 
+  @Test
+  void shedsUnverifiedRequestsOnlyOfAFlowThatRefusesAndNeverUsesItsShare() {
+    assertThat(admission.tryShedRequest("key", "sin", RequestKind.WRITE)).isFalse();
+    offerLoad(20_000, 3);
+    for (int i = 0; i < 200; i++) {
+      sendUpload();
+    }
+
+    assertThat(admission.isShedding()).isTrue();
+    assertThat(admission.tryShedRequest("key", "sin", RequestKind.WRITE)).isTrue();
+    assertThat(admission.tryShedRequest("key", "sin", RequestKind.READ)).isFalse();
+    assertThat(admission.tryShedRequest("other", "sin", RequestKind.WRITE)).isFalse();
+
+    offerLoad(2000, 3);
+    for (int i = 0; i < 10_000; i++) {
+      assertThat(admission.tryShedRequest("key", "sin", RequestKind.WRITE)).isFalse();
+    }
+    offerLoad(2000, 1);
+    assertThat(admission.isShedding()).isFalse();
+    assertThat(refusals).isEmpty();
+  }
+
   /** Forgets the results so far. */
   private void offerLoad(int rate, int seconds) {
     refusals.clear();
