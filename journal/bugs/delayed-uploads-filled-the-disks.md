@@ -13,9 +13,21 @@ has its own queue, and on small disks the queues together held more than the spa
 **Test.** `BackpressureTest.refusesDelayedUploadIfTheDisksReachTheHardWatermarkMeanwhile`. Without the fix,
 the upload starts.
 
-**Still open.** The fill ratio omits admitted bytes that are not written yet. With five disks of 96 MiB and eight
-event loops per node, an independent tester, a model that wrote none of the code, saw 2 to 31% of the thumbnails refused;
-with three loops, none of 700. Counting those bytes would need reservations across gateways, and was not tried.
-`BackpressureTest.countsAdmittedBytesThatAreNotOnDiskYet` is expected to fail.
+**Second cause.** The fill ratio omits admitted bytes that are not written yet. With five disks of 96 MiB and eight
+event loops per node, an independent tester, a model that wrote none of the code, saw 2 to 31% of the thumbnails refused.
+
+**Second fix.** The loops of a node share `SpaceReservations`. An upload above 256 KiB reserves up to 5 MiB for 5 s, and above the soft watermark it starts only
+within its node's share of the remaining space. Reserving its whole size, or until its end, would let stalled clients block all others.
+`BackpressureTest.countsAdmittedBytesThatAreNotOnDiskYet` failed before. Thumbnails refused on those disks, behind a link of 20 Mbps, one run each:
+
+| Clips per second | Before | Now |
+|---|---|---|
+| 15 of 1.25 MB | 0 of 592 | 0 of 623 |
+| 25 of 3 MB | 307 of 435 | 0 of 451 |
+| 100 of 5 MB | | 332 of 453 |
+
+**Still open.** The last row offers more than all free space within a second, before any fill ratio reaches the soft watermark. A share below that watermark would refuse bursts at
+one gateway that fit easily. We also tried to pause each chunk beyond its node's share of the last 1.5 s: 42 to 67% were still refused, for a reason that we did not find, and it was removed.
+The storage nodes would have to refuse large appends themselves. `BackpressureTest.refusesBurstBelowSoftWatermarkThatExceedsTheFreeSpace` is expected to fail.
 
 **Cost.** Such an upload gets its `SlowDown` after its wait.

@@ -16,3 +16,5 @@ requests of `SaturatedLoopTest` stay unanswered, and the closed client's request
 **Still open.** That spike makes up to 675,000 attempts. Answering all within 10 s of its end takes 27,000 per second, or 37 µs each, and a refusal costs about 45 µs on an idle core. On a core shared with other loads, the change raised the refusals from about 3,000 to 10,000 per second, but 236,943 attempts still timed out and recovery took 35 s, against 449,343 and 42 s before (single runs).
 
 `RetryStormTest` gives the production admission those CPU costs in virtual time. After a spike of 8,000 uploads/s, no attempt times out and none is refused after 10 s. At 15,000/s the refusals last about 18 s beyond the spike, so that case is expected to fail. No admission policy reaches 10 s there: an upload costs 135 µs if it is refused three times and more if it is stored, so the spike needs at least 30 s of CPU. The backlog waits in the client's pool, where the gateway cannot drop it. Only cheaper refusals or more cores help.
+
+**Later.** With [refusals before the signature check](../decisions/overload-queues.md#refusals-before-the-signature-check), that spike caused no failure other than `SlowDown` on a quiet core, and its refusals ended after 13 s.

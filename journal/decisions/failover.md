@@ -74,3 +74,48 @@ probably from the shared disk.
 
 `rolling-restart.sh --rate 1200 --size 1KB` on 12 cores and tmpfs, one run: no upload failed, and the p99 was +116 ms against +12 without the restart, so **the target of +50 is missed**.
 The run covered 145 of the restart's 165 s. Its cause was not traced. Restarted nodes compile their code on the cores that all share, and gathered leaders move to a node that has never led.
+
+## Where the wait goes
+
+The gateways' access log gives each upload's wait by its start, and the nodes' logs give the election. 2,000 uploads/s of 1 KB, a successor that has never led, a host at a load average of 110, with the first two changes below:
+
+| Milliseconds after the fault | Killed | Paused |
+|---|---|---|
+| The sockets close; the timeout and the first turn end | 97 | 515 |
+| The successor leads | 200 | 597 |
+| It answers the first commits | about 390 | about 740 |
+| Longest wait beyond the round trip | 404 | 774 |
+
+The least for a kill is 230 ms: a commit that was on its way is late after one round trip and 50 ms, and then needs another. Everything before that is free.
+
+| Cause | Change | Its own effect |
+|---|---|---|
+| A late commit was hedged freely only once its leader had been silent for 200 ms. Beyond the budget, it then waited another 250 ms. | A leader is silent after the hedge margin, of 50 to 200 ms, and a refused hedge is repeated at that moment. | In virtual time, with a successor after 150 ms: +484 before, under +250 now |
+| The first election and term loaded 505 classes: 211 from jars for 130 ms of CPU time, and 294 lambdas for about 55 | An index node loads the former at its start, in 1.2 s of a background thread | 65 from jars remain |
+| The cold first candidate needed more than its turn of 35 ms, so the next voters campaigned too. One such kill split the vote in three of five groups, and cost +1,288. | A voter that grants a pre-vote postpones its turn by 150 ms, once per silence | No split in the three elections since, which proves little |
+
+Renewing that postponement with each grant was rejected: a candidate that can send but not receive repeats its pre-vote every 125 ms, and would block all others.
+
+`faults.sh` at 6,000 uploads/s of 20 KB, one run each, on separate hosts. The second host withheld 93 s of CPU time in 127 s.
+
+| Longest wait, ms | Before | Now | Successor leads after | Target |
+|---|---|---|---|---|
+| Killed | +415 | +381 | 213 to 226 | 300: **missed** |
+| Paused | +871 | +743 | 561 to 566 | 700: **missed** |
+
+**What stands in the way is the successor's cold code,** 150 to 180 ms from its election to its first answers. Of the CPU time of one successor's first 450 ms, without the compilers, linking lambdas took 54 ms,
+the interpreter 43, loading classes 26 and the JVM's runtime 20, of 229. These were not built:
+
+| Option | Why not |
+|---|---|
+| A class data archive, which holds lambdas too | It is valid only for the JDK that built it, so the release cannot ship one. |
+| A follower runs a leader's services against a stub | Stubs of the log, the network and the metrics in production code, whose mistakes could delete replicas |
+| Start the background tasks later | Those that can wait link 25 of the 290 lambdas. |
+| An election timeout of 400 ms | It would meet the pause's target, but busy hosts would hold more elections. |
+
+### The rolling restart
+
+One traced run at 1,200 uploads/s, on a host at a load average of 200, covered eight of ten restarts without a failure. The p99 was +180, against +36 before it. Of 20,019 uploads above +50, 2,800 fell into the 3 s after the only
+transfer of the shards, which is 1% of all uploads by itself. The others were spread over the run, mostly while a node's JVM started on the shared cores, and cannot be told apart from the host's other load.
+
+A leader that is about to restart therefore hands over one gathered shard, and the others 2 s later, so that the successor's code compiles on a quarter of the commits. Two runs on that host were too noisy to show its effect.

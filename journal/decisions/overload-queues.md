@@ -142,3 +142,46 @@ gateways hold up to 4,096 requests per loop before they shed. Whether the rise i
 **The first case cannot meet its target this way.** `send` and `recv` alone took 16% of the core, against about 60% for whole refusals. The spike's 225,000 uploads, each refused three
 times at about 30 µs, need 20 s of the core with no goodput at all. Skipping the signature check on a connection that was just refused would save a ninth of a refusal, and a
 pre-encoded response about as much. Neither was built.
+
+## Refusals before the signature check
+
+### The floor
+
+One loop refused signed uploads of 8 KB from 3,000 connections, replayed by a C client. The figures are the loop's CPU time, on a host at a load average of 250, from one run each.
+
+| Server | Per refusal | Allocated |
+|---|---|---|
+| A C program that only calls `epoll_wait`, `recv` and `send` | 10 µs | |
+| The full path: system calls 35%, HTTP decoding 15%, signature 14%, building and encoding the response 13% | 30 to 33 µs | 8.4 KB |
+| **Refusal straight after decoding:** system calls 45%, HTTP decoding 26% | 22 to 24 µs | 2.6 KB |
+
+A flow that sheds now refuses on the loop that read the request: without a signature check, an exchange or a move to another loop, and with a response that is encoded once a second.
+Admission before the signature check had been removed, because it let anyone use a key's share. This path only refuses, so a forged request takes no start. It does count as an arrival, and can
+prolong the shedding of a flow that is at its limit. Temporary credentials, SigV2, requests with `Origin` or `Expect`, and gateways with an access log keep the full path.
+After that run, the check of header values, which took 7% in calls that the compiler had not inlined, became a scan of an array. It was not timed again.
+
+**85% of goodput is out of reach when the gateway's core is the limit.** At three times the capacity, each stored upload comes with up to six refusals. With uploads of 200 µs,
+even the C program's 10 µs leave 65%. A parser of raw bytes would get near that, but a second parser that must agree with every proxy on where a request ends was not worth it.
+
+### On a real node
+
+A gateway on one core, 8 KB, 15 s with two retries, one run each. The first two are at 9,000 uploads/s on a host at load averages of 400 and 240, which favours the second.
+
+| | Before | Now | Now, quiet host, 15,000/s (`overload.sh gateway`) |
+|---|---|---|---|
+| Attempts that failed other than with `SlowDown` | 24,587 | 0 | 0 |
+| Last refusal after the spike | 29 s | 10 s | 13 s |
+| Refusals per second while saturated | 7,000 to 11,000 | 15,000 to 25,000 | 20,000 to 30,000 |
+| Goodput during the spike, per second | 530 | 1,100 | 1,300 |
+
+The quiet run's goodput is below the 2,200/s of the previous section, whose gateway refused less and let attempts time out instead. That setting differed, and the old build did not run in this one.
+
+**Recovery in 5 s is missed.** The quiet run answered 600,000 attempts, at 25,000 per second, and the backlog waits in the client's pool, where the gateway cannot drop it.
+In a profile of the saturated core, the kernel took 31%, the collector 9% and the compilers 6%, and no method of ours stood out. `RetryStormTest` still fails. It keeps the former cost of 45 µs, but the real node also exceeds its 10 s.
+Shedding also begins only 1 to 3 s into a spike, which is the price of refusing nothing after a step.
+
+### The errors of the cluster's spike
+
+They were the generator's. Each thread could open 20,000 connections, which was the limit of the whole process, and gateways hold requests for 2 s before they shed. It now divides its file descriptors
+among the endpoints, and a request's wait for a connection counts in its latency. Against a stub that answers after 2 s, with a limit of 1,000 files, 1,529 of 2,767 requests had failed with `cannot connect`.
+A first fix left 498, because it forgot the JVM's own files. The spike on ten nodes was not repeated.

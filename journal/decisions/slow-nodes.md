@@ -41,3 +41,8 @@ wait of each second was 538, 509, 541, 1,132, 202 and 197 ms. The fourth is the 
 ## Not covered
 
 A node of whose threads only `index` or `consensus` is slow, a slow network interface, and slow reads. A disk without syncs has no samples.
+
+## At 6,000 uploads/s
+
+One run was normal only after 6 s. The slowness was detected at the end of a window, but the balancer acted in its next round, up to 1 s later, and the successor then started cold. Now the detection triggers the transfer.
+With that and the [changes to failover](failover.md#where-the-wait-goes), one run had its successor after 2.2 s, and the longest wait of each second was 536, 522, 546 and then 209 ms: normal after 3 s, against the target of 5.
