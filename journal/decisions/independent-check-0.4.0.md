@@ -16,7 +16,7 @@ Each case ran once, on the commit of its time, unless noted.
 | With both of a node's forwarders paused, it got 503 for about 5 s | Three requests | Fixed: none of 100 failed |
 | The console's time to drain omitted the bytes of a detour through a region that is no home | By reading | Fixed |
 | A completion that is repeated after a failover gets `NoSuchUpload`, although it succeeded | Two failovers | Documented as a limit |
-| A forced failover does not end while the map's leader is in the primary, and only the standby is cut off from it | Not done after 80 s; no stale read | Open. By reading, that leader cannot inspect the standby, and reopens the primary. |
+| A forced failover does not end while the map's leader is in the primary, and only the standby is cut off from it | Not done after 80 s; no stale read | [Fixed](standby-failover.md#a-forced-failover). That leader could not inspect the standby, and reopened the primary. |
 | A leader that becomes slow within 8 s of succeeding a slow one keeps leading, by design for 5 minutes | Seen for 100 s | [Intended](slow-nodes.md) |
 | `status` called the only loaded gateway slow: 25 ms against 4 ms | Once | The ratio was raised from 5 to 8; not tried again |
 

@@ -46,4 +46,9 @@ The uploads' median rose from 185.5 to 190.2 ms. Their p99 was 229.6 ms before a
 had a race with that outcome: one node published the short day a second after the first faults could begin, and a crash before that left a day of 24 hours. The run now waits for it.
 Unversioned runs also write keys that nobody overwrites, so every run must expire something.
 
-With the lease check removed, seed 11 once failed with another message than I6. In 160 seeds of a later tree, every failure was I6. The cause is not known.
+With the lease check removed (`TASK_LEASE`), seed 11 once failed with another message than I6. Neither that message nor the tree was kept. Seed 11 violates nothing in nine commits
+of those hours. In 268 seeds of d8b0b203, all 47 failures were I6, as in 160 seeds of a later tree.
+
+The likely cause is the removed check itself. The simulation's I6 asks only whether each new replica has a file of the right length, not who completed the task. A trace showed that in
+most runs late completions count for another worker's rewrite, and pass that check. The damage of a bad swap has another message: with the check of the files disabled,
+two of six failing seeds ended with "An extent is reported as lost", and four passed. So a swap that I6 misses can still fail a run. That seed 11 did so is inferred, not reproduced.
