@@ -55,6 +55,23 @@ in `FailoverSimulationTest` takes 0.89 s.
 - The copy of a refused upload first got its secret from a wrapper around the commit. When the copy was itself moved again, its ciphertext counted as
   plaintext and was encrypted twice. `FailoverSimulationTest` read wrong bytes. The upload now carries the secret.
 
+## Crashes at every step
+
+`FailoverCrashSimulationTest` crashes the command's node, the map's leader, either home's leaders or a copier, or cuts either home's power, at each of the 16 steps of a move
+and the 8 of a forced failover with its recovery. `ForcedFailoverSimulationTest` adds two forced commands at once, and a standby that loses commits during the wait.
+
+A model that had written only the three fixes of babe674b repeated this on 15 processes of that commit, on a machine with a load average of 140 to 320. Real steps cannot be
+hit exactly, so it sent SIGKILL at fixed offsets. Each case ran once.
+
+| Case | Killed | Result |
+|---|---|---|
+| 5 seedings, 1.2 s after the command; 20 planned failovers, after 0.5, 0.9, 1.3 and 1.8 s | Each of the command's node, the map's leader, either home's leaders and the copiers, at each offset | 0 violations in 8,457 operations with versions |
+| 5 forced failovers from a home that is cut off | One of the same nodes, four times: in the wait, after the promotion, in `recover` and in `resync` | Promoted after 42 to 45 s, or 55 s without the command's node. All 10 keys were right each time, with the former primary's last write. |
+| Two forced commands at once | | One promotion, after 42 s |
+| Only the two homes cut apart, with the map's leader in the third region, or in the primary's | | Promoted after 41 and 45 s |
+
+The former primary's last answer began at least 37 s before each promotion, and `fsck --verify` was clean afterwards.
+
 ## Measured
 
 [The manual](../../docs/standby.md#figures) has the quiet machine's figures. Against the targets:
