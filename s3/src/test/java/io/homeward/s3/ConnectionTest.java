@@ -295,6 +295,14 @@ class ConnectionTest {
   }
 
   @Test
+  void refusesAnEmptyContentLength() throws IOException {
+    try (RawConnection connection = server.connect()) {
+      connection.write("PUT /clips/a HTTP/1.1\r\nHost: localhost\r\nContent-Length: \r\n\r\nbar");
+      connection.readResponse().assertError(400, "InvalidRequest");
+    }
+  }
+
+  @Test
   void refusesMalformedHttp() throws IOException {
     try (RawConnection connection = server.connect()) {
       connection.write("NONSENSE\r\n\r\n");
