@@ -39,3 +39,45 @@ profile: system calls 26%, MD5 10%, TLS about 13%. Their disk threads took 15, t
 
 **Release 0.3.0, next on the same machines,** refused 3.2%, had a p50 of +146, and took 95 cores for 58,000/s. It wrote twice the bytes to disk. Its disks
 did not stall as long, but it came second and may have found their blocks allocated, so this does not rank the releases. With 1 KB it had +29 and +324, on 65 cores against 59.
+
+## What the first table led to
+
+The machines were mostly waiting, for a network and disks that their hosts share, and the job as a whole was within a fifth of its limit. So we pushed
+further, to the second question, and found [the index's collapse](index-overload.md). The link's [controller](link-rate-controller.md) and admission changed too.
+
+## Second table: `2eec2da6`
+
+The same commands on another set of machines, whose hosts stole a fifth less and whose disks did not stall. **Most of the difference from the first table
+is probably the machines';** nothing on the upload's own path became cheaper.
+
+| Phase | Took | Limit | Half; 90%; last machine | Until the 90% | Why the last were last |
+|---|---|---|---|---|---|
+| **Whole job** | **234 s** | **219 s:** 274 GB at 10 Gbps | | | |
+| Uploads | 90 s offered. **2.8% were refused,** and 4 failed otherwise. | 90 s, none refused | The gateways' last commit: 91; 91; 91 s | Node 18% (7% in the kernel), other 21%, stolen 15%, idle 47%. Disks 51% busy at 214 MB/s; 1.8 Gbps in and 1.4 out. | Slower machines. Four gateways, which lost 2.2 to 3.9 of 8 cores to their hosts, made 65% of the refusals. |
+| One upload in it | Typical +67. The slowest 1% were refused. | +10 on idle machines; **+26 with this load's echoes,** whose p99 sum to +611 | p99 of the nearby write: 147; 927; 1,662 ms | Waiting, p50 and p99: the nearby write 18 and 481 ms, of which a disk's sync is 0.9 and 12; the link +12 and +266; the index 10 and 121 | The same. A gateway's p99 correlates with its steal at 0.85, and the last three had echoes of 350 to 500 ms. |
+| One upload of 1 KB, at 60,000/s | Typical +24; slowest 1% +83; none failed | +11 with that phase's echoes, whose p99 sum to +92 | p99 of the nearby write: 14; 42; 79 ms | Node 9%, other 12%, stolen 11%, idle 68%. Waiting: the nearby write 5 and 28 ms; the index 9 and 33. | Slower machines; the correlation is 0.81. |
+| Drain after the burst | 144 s | 138 s: 172 GB | Senders 142; 143; 144 s. Receivers 143; 144; 144 s. | Node 3%, other 6%, stolen 7%, idle 84%. They wait for the link, which carried 95.6% as payload, and 95.3% during the burst. | No tail |
+
+The nodes took 89 cores for 58,300 uploads/s, or 1.53 ms each: 67 nearby, 13 in the index and 9 in the home's storage. One machine takes 1.3 to 1.4 ms for
+20 KB at a sixth of the rate, so **the cost per upload is about flat with the size, and the target of 50 cores is missed.** With 1 KB they took 51 cores.
+At 20,000/s and 8.3 Gbps no upload failed, with +19 and +106. Reads of new uploads beside the burst had a first byte of +53 and +971, and none failed or was wrong.
+
+### Faults in the burst
+
+A second cluster on those machines ran two phases of 30 s at 60,000/s and 25 Gbps.
+
+| Fault | Result |
+|---|---|
+| A nearby node is killed | The 19,097 failures were connection errors, as many as that gateway's share of the remaining 15 s. Nothing was refused. The p50 was +55. |
+| Then an index leader is killed | No 503 other than 5,672 `SlowDown`, which began 9 s later on one gateway with 3.5 stolen cores. The median generator's longest upload in those two seconds took 974 ms, less than in the two before. |
+
+## What stands in the way
+
+The whole job is at 1.07 times its limit, and a typical upload at 2.2 to 2.6 times what the loaded machines allow.
+
+| Obstacle | Measurement | What could remove it |
+|---|---|---|
+| **Clients stay on a slow gateway.** Replicas avoid a slow node, but its own clients cannot. | Correlations of 0.74 to 0.85 with steal, except when the disks stalled | A load balancer that follows latency. The generator spreads its load evenly, so this was not tried. |
+| **Three copies cross the machines' network.** | About 85 Gbps arrive at the nearby nodes for 24 uploaded. A bare echo's p99 grows from 22 to 217 ms between 1 KB and the burst. | Coding batches of small uploads would halve the replicas' bytes; it is a redesign. About a third of the appends have no replica on their own gateway, which by arithmetic is a tenth of the traffic. |
+| **CPU has no peak to remove.** | The nearby loops take 42 cores, and no function has over 10% of them. Their disk threads take 15. | [A log that holds the bytes](one-write-per-byte.md) would save the inodes' syncs, about 4 cores. Fewer and busier gateways would [batch more](run-to-completion.md). Neither was tried at this size. |
+| **The index waits for its batches.** | 9 ms at the median, against 3.3 for an echo and a sync | A shorter `consensus.batch_interval`, for more CPU |
