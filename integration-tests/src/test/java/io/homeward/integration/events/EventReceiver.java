@@ -42,7 +42,7 @@ public final class EventReceiver implements AutoCloseable {
   }
 
   /** Returns the target's ARN. */
-  String addTarget(TestCluster cluster, String name, String... options) {
+  public String addTarget(TestCluster cluster, String name, String... options) {
     List<String> arguments =
         new ArrayList<>(List.of("notification-target", "add", name, "--json", "--webhook"));
     arguments.add("http://127.0.0.1:%d/events".formatted(server.getAddress().getPort()));
@@ -77,7 +77,7 @@ public final class EventReceiver implements AutoCloseable {
   }
 
   /** Returns the name and the key of each event, once. */
-  Set<String> describeEvents() {
+  public Set<String> describeEvents() {
     return listRecords().stream()
         .map(
             record -> record.get("eventName").asText() + " " + record.at("/s3/object/key").asText())

@@ -80,7 +80,7 @@ record FixtureWriter(TestCluster cluster) {
     cluster.killAll();
     Shell.run(
             cluster.getDirectory(),
-            "shopt -s nullglob; tar -cz --owner=0 --group=0 --exclude=LOG initial-map.pb node-ids.json *.access-key.json data nodes/*/*/ > \"$CHECKOUT\"/"
+            "shopt -s nullglob; tar -cz --owner=0 --group=0 --exclude=LOG initial-map.pb node-ids.json *.access-key.json *.expected.txt data nodes/*/*/ > \"$CHECKOUT\"/"
                 + archivePath)
         .assertSuccess();
   }
