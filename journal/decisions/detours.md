@@ -128,4 +128,12 @@ So 1.2 s is still missed towards home. The design's budget is about 0.9 s, so th
 (`index_link`), so admission, the disks and consensus are ruled out. With a quarter of the uploads and of the bandwidth, the copies fill the hops just as well, but the p50 was 337 ms, and the pacers of both
 hops mostly saw queues below 15 ms. So it depends on the absolute rate, not on the link's use.
 
+The cause is **open**, because no further quiet run was available. Two explanations fit:
+
+- The link simulator's one thread is saturated, since it carries both hops and four crossings per commit. With the transport alone on starved CPUs, small calls took 400 to 1,200 ms on a detour that
+  carried under half of its rate. The pacer ignores stalls by design, and went on growing.
+- Both hops' queues are full and pass for the path. In the simulator, each then adds 100 ms and a turn of every waiting connection, about 330 ms together.
+
+The thread's CPU use in that interval would tell them apart, and so would the same uploads on links of 500 Mbps.
+
 `DetourIT` with 12 faults had no 503 in about 2,250 operations. The earlier ones stay unexplained. At load averages near 300, `detours.sh` got refusals even before its first fault.
