@@ -4,12 +4,12 @@
 # Measures a standby in fra of a versioned bucket in sin, under uploads in usw that overwrite keys.
 # STAGES selects among these, which run in this order (default: all):
 #   seed      uploads without a standby, then the rates at which one gets those rows and bytes
-#   compare   uploads into that bucket and into one without a standby, alternately, three times each
 #   follow    uploads with the standby, and the lags of its rows and bytes
 #   backlog   the same over links of SLOW_LINK (default: 10Mbps), so that bytes fall behind
 #   outage    uploads while fra is cut off
 #   failover  a failover and a failback under uploads and a checked history with deletes
 #   loss      sin is killed under a backlog: the time to service, and what is lost
+# STAGES=compare instead alternates uploads into that bucket and into one without a standby.
 # Defaults: 4KB and 3000. Variables: those of lib.sh, and LINK (default: 1Gbps).
 set -euo pipefail
 # shellcheck source=benchmarks/lib.sh
@@ -91,28 +91,13 @@ measure_lags() {
   ' "$cluster_directory/samples.json"
 }
 
-# Prints the time and the bytes that the storage nodes of sin have read, every second.
-sample_source_reads() {
-  local endpoints
-  mapfile -t endpoints < <(jq --raw-output '.nodes[] | select(.region == "sin") | .admin_endpoint + "/metrics"' \
-    "$cluster_directory/cluster.json")
-  while sleep 1; do
-    call_cluster "${endpoints[@]}" |
-      awk -v time="$EPOCHREALTIME" '/^homeward_storage_read_bytes/ { sum += $NF } END { printf "[%s, %.0f]\n", time, sum }'
-  done
-}
-
-# The rate of each second shows how much of the total is the start, which a large bucket does not notice.
 measure_seed() {
-  local usage start_time row_time region sampler_pid
+  local usage start_time row_time region
   local -A cpu_millis
   run_load "$duration"
   wait_for_drain
   usage=$(run_homeward bucket usage clips --json)
   for region in sin fra; do cpu_millis[$region]=$(get_region_cpu_millis "$region"); done
-  sample_source_reads >"$cluster_directory/reads.json" &
-  sampler_pid=$!
-  sleep 1
   start_time=$EPOCHREALTIME
   call_cluster "$admin_endpoint/api/buckets/standby/add" --header 'Content-Type: application/json' \
     --data '{"bucket": "clips", "region": "fra"}' >/dev/null
@@ -123,10 +108,6 @@ measure_seed() {
     --argjson all "$(jq -n "$EPOCHREALTIME - $start_time")" '
     "Seeded \(.version_count) versions: rows in \($rows * 10 | round / 10) s, bytes in \($all * 10 | round / 10) s, "
     + "\(.version_count / $all | round) a second, \(.bytes * 8 / 1e6 / $all | round) Mbps."' <<<"$usage"
-  kill "$sampler_pid"
-  jq --slurp --raw-output --argjson usage "$usage" '
-    "Read in each second, Mbps: \([.[:-1], .[1:]] | transpose | map((.[1][1] - .[0][1]) * 8 / 1e6 / (.[1][0] - .[0][0]) | round)). "
-    + "In all, \((last[1] - first[1]) * 100 / $usage.bytes | round)% of the bytes."' "$cluster_directory/reads.json"
   for region in sin fra; do
     echo "CPU in $region: $(($(get_region_cpu_millis "$region") - cpu_millis[$region])) ms"
   done
@@ -189,7 +170,7 @@ admin_endpoint=$(jq --raw-output '[.nodes[] | select(.region == "fra")][0].admin
 enable_versioning clips
 run_load "${WARM_UP:-20s}" >/dev/null
 
-for stage in ${STAGES:-seed compare follow backlog outage failover loss}; do
+for stage in ${STAGES:-seed follow backlog outage failover loss}; do
   echo "== $stage"
   if [[ $stage != seed ]]; then
     run_homeward bucket standby add clips --region fra >/dev/null

@@ -76,11 +76,17 @@ The former primary's last answer began at least 37 s before each promotion, and 
 
 [The manual](../../docs/standby.md#figures) has the quiet machine's figures. Against the targets:
 
-- **Missed: 2 ms more at the upload p99.** The one clean pair differs by 6 ms, and by 2 at the median. The standby's nodes share that machine's disk and
-  cores, so it is an upper bound. In virtual time the p99 is equal.
-- **Missed: 10,000 small objects a second,** by 1 to 10%. Their rows take 10 of the 12 s. Each object costs 1.1 ms of CPU in the standby's region and 0.4 ms in the
-  primary's. With one batch of 1,024 rows in flight, a shard sends at most 5,600 rows a second in virtual time, so here CPU or syncs limit it.
-- **Missed: 90% of the link.** 78% includes 2.4 s until the rows had arrived; without those it is 84%. The cause of the rest was not found.
+- **2 ms more at the upload p99: within the noise.** The first pair, on one shared disk, differed by 6 ms. Three alternating pairs of 20 s on tmpfs (8c1fae5b) gave 194.9, 197.8 and
+  205.8 ms without a standby, and 198.1, 203.3 and 204.7 with one. The mean difference is 2.5 ms, and the runs without a standby span 10.9. The medians differ by 0.5 to 2.9 ms. The standby's nodes share
+  that machine's cores. In virtual time the p99 is equal.
+- **10,000 small objects a second: met in one run,** with 12,933 for 161,936 versions. Before 3bec98dd, two runs gave 8,956 and 9,911, and their rows took 10 of the 12 s.
+  - On ten busy cores, the standby's shard threads took the most CPU, 0.39 of 1.1 to 1.3 ms per object for all five replicas. Three quarters of their native samples were point reads.
+    A new version took eight of those, of which half repeated an earlier one or could not find anything. They are gone.
+  - One batch is in flight per round trip. Batches and the copier's window grew from 1,024 to 2,048 rows, and the backfill's queue from 2,048 to 6,144.
+  - The changes were measured only together, beside other changes, and not alternately with the earlier commit. A larger bucket also gains from the fixed 2 to 3 s of start and end.
+- **90% of the link: missed from the command to the end, and about met once the link's rate is known.** The quiet machine had 78% for 3.2 GB at 1 Gbps. On ten busy cores, 1.13 GB at 500 Mbps
+  had 80% in all. The first 7.6 s carried only 223 MB: the command takes 2.5 s, and the pacer starts a link that it has never used at 50 Mbps. The next 14 s had 92%. That is one run.
+  A sampler of that rate in the benchmark was removed again: scraping five nodes took 3 s, too long to date a sample.
 
 On four cores of a machine with a load average of 200, at 150 uploads a second, the longest request of a failover took 1.3 s; an earlier
 run at 300, before the shorter wait, took 3.5 s. At 400 a second, which saturated those cores, service after a loss took 55 and 62 s. In the first of those, 13 s passed before the
