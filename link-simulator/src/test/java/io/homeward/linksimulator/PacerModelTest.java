@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.linksimulator.ModelCluster.Score;
 import io.homeward.linksimulator.ModelCluster.Stalls;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -307,7 +308,16 @@ class PacerModelTest {
 
   @Test
   void emptiesTheQueueOfASlowedLinkUnderLastingJitter() {
-    ModelCluster cluster = PacerScenario.STEADY.start(SEED);
+    assertEmptiesSlowedQueue(PacerScenario.STEADY.start(SEED));
+  }
+
+  @Test
+  @KnownBug(failureMessage = "queue of a slowed link")
+  void emptiesTheQueueOfASlowedLinkWithOneSenderUnderLastingJitter() {
+    assertEmptiesSlowedQueue(PacerScenario.ONE_SENDER.start(SEED));
+  }
+
+  private static void assertEmptiesSlowedQueue(ModelCluster cluster) {
     cluster.jitterMillis = 40;
     cluster.link.bytesPerSecond = 12.5e6;
     cluster.runFor(30);
