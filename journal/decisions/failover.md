@@ -119,3 +119,6 @@ One traced run at 1,200 uploads/s, on a host at a load average of 200, covered e
 transfer of the shards, which is 1% of all uploads by itself. The others were spread over the run, mostly while a node's JVM started on the shared cores, and cannot be told apart from the host's other load.
 
 A leader that is about to restart therefore hands over one gathered shard, and the others 2 s later, so that the successor's code compiles on a quarter of the commits. Two runs on that host were too noisy to show its effect.
+
+With all these changes, one run of `rolling-restart.sh` on a quiet machine failed none of 203,353 uploads. Its p99 was +15 ms, against +10 without the restart, and its longest wait +110, so **the target is met**.
+The earlier +116 came from a busy host with 12 cores, so how much of the gain is due to the changes is unknown.

@@ -184,4 +184,4 @@ Shedding also begins only 1 to 3 s into a spike, which is the price of refusing 
 
 They were the generator's. Each thread could open 20,000 connections, which was the limit of the whole process, and gateways hold requests for 2 s before they shed. It now divides its file descriptors
 among the endpoints, and a request's wait for a connection counts in its latency. Against a stub that answers after 2 s, with a limit of 1,000 files, 1,529 of 2,767 requests had failed with `cannot connect`.
-A first fix left 498, because it forgot the JVM's own files. The spike on ten nodes was not repeated.
+A first fix left 498, because it forgot the JVM's own files, and the second none of 2,802. The spike on ten nodes was not repeated.
