@@ -80,7 +80,10 @@ the bottleneck: the quiet machine still showed 21 ms to 1.7 s with this change a
 or runnable for 16.3 and 14.6 of 16 s, while the lag grew to 8 and 4 s. At that cost 10,000 events/s fill most of a core even on a quiet machine. It now
 runs on two Netty loops, at 40 µs per request in all. This changes the measurement, not the product: a slow webhook still builds a backlog, and should use `--batch-size`.
 
-**The CPU target stays missed.** In one profile at 4,000 uploads/s, these are the added shares of the nodes' samples without the compilers:
+With the new receiver, one run on the quiet machine had a p99 of 19 to 88 ms in each 5 s, which meets the target. Whether it would without the first change was not measured.
+
+**The CPU target is not shown to be met.** That run took 1.08 ms per upload against 1.06, but nothing had changed that would explain the fall from 17 to 33%.
+In one profile at 4,000 uploads/s, these are the added shares of the nodes' samples without the compilers:
 
 | Work | Share |
 |---|---|
@@ -90,7 +93,7 @@ runs on two Netty loops, at 40 µs per request in all. This changes the measurem
 | RocksDB's flushes and compactions | 16%, against 1% |
 
 The last is uneven: it was 110 to 140 µs per upload in three intervals of 16 s with events, and near 0 in the others. A change row and its tombstone fill the write
-buffer sooner, and a short run is charged for a whole flush or for none, which may explain the spread of 17 to 58%. Only runs of several minutes would give its mean.
+buffer sooner, and a short run is charged for a whole flush or for none, which may explain the spread of 2 to 58%. Only runs of several minutes would give its mean.
 
 | Option, none built | Why not |
 |---|---|
