@@ -54,3 +54,7 @@ whole requests was not measured again. With an access log, a gateway does not sh
 | That check repeats at 4 Mbps if the copy ended unseen | Weaker by that second attempt, but a console that never shows progress still fails. The tester proposed to allow it only while little was pending. The author traced a correct copy that this would fail. |
 | `WriteBacklogTest` expects 8,192 writes in the first round, not 32,768 | It follows the leader's new limit, by equality. All 36,000 must still commit. |
 | Three `@KnownBug` annotations were removed | Their tests are unchanged. |
+
+The tester read every other change of an existing test from b5cb36d5 to a5567d3e that removed a line, and none became weaker. It also read the servers' changes, the
+fix of [the forced failover's lease](../bugs/forced-failover-stale-lease.md) among them, and found no lost data or wrong answer. It aimed no case at those, and skipped
+most of the link pacer and the election's scheduling.
