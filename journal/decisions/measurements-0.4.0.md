@@ -62,7 +62,13 @@ Each pair ended with one more load. Our timeout of 205 s per run was too short, 
 | 1 KB, 30,000/s, one prefix | p50 193, p99 208 | No result |
 | The peak mix at 3,000/s, over 1 Gbps | p50 208, p99 245 | No result |
 
-The output does not show whether this build only reached those two loads later, or stalled in them.
+The output does not show whether this build only reached those two loads later, or stalled in them. So `5a35dd51` ran them once on a fifth
+machine, over 1 Gbps, after 35 s of small uploads and 10 s of warm-up. Nothing failed or stalled. The drain's share of the link was not measured.
+
+| Load | CPU | p50 | p99 | Steal |
+|---|---|---|---|---|
+| 1 KB, 30,000/s, with one election of unknown cause | 0.65 | 200 | 475 | 0.2 |
+| The peak mix at 3,000/s | 4.68 | 194 | 214 | 0.8 |
 
 ## The baseline, alternating with `8c1fae5b`
 
