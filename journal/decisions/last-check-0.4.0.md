@@ -39,6 +39,7 @@ Operations include failed requests, and the Python clients' final reads.
 | b5cb36d5 | 20 min | 67 | 128,590 | 0 |
 | 2f1c81c0 | 20 min | 101 | 136,244 | 0 |
 | 65be2f77 | 7 min, aborted by the driver's bug below; only the Python clients' history was checked | 48 | 30,889 | 0 |
+| 65be2f77 | 20 min | 131 | 149,869 | 0 |
 
 | Also on 65be2f77 | Result |
 |---|---|
