@@ -20,6 +20,9 @@ public final class FeatureVersion {
   /** Release 0.4.0. */
   public static final int V4 = 4;
 
+  /** Release 0.5.0. */
+  public static final int V5 = 5;
+
   /**
    * The lowest version at which this build runs, so no code checks for it. Data of lower versions
    * still opens, and rises at the start.
@@ -27,7 +30,7 @@ public final class FeatureVersion {
   public static final int MINIMUM = V3;
 
   /** The highest version that this build supports, and the version of a new cluster. */
-  public static final int LATEST = V4;
+  public static final int LATEST = V5;
 
   private FeatureVersion() {}
 
