@@ -2,8 +2,12 @@ package io.homeward.operations;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.Standbys;
+import io.homeward.common.Futures;
 import io.homeward.objectapi.VersionNames;
 import io.homeward.operations.api.AdminMessages.LostKey;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
@@ -11,19 +15,33 @@ import io.homeward.operations.api.AdminMessages.LostUpload;
 import io.homeward.operations.api.AdminMessages.PageRequest;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.index.AwaitedRow;
 import io.homeward.protocol.index.FindKeysRequest;
 import io.homeward.protocol.index.FoundKey;
 import io.homeward.protocol.index.FoundKeys;
+import io.homeward.relocation.ReplicationAdmin;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.api.ExtentTails;
+import io.homeward.shard.api.IndexException;
+import io.homeward.shard.client.standby.AwaitedCopies;
+import io.homeward.shard.client.standby.AwaitedQueue;
+import io.homeward.shard.client.standby.AwaitedScan;
+import io.homeward.shard.client.standby.FragmentCopies.Availability;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,103 +51,121 @@ import org.jspecify.annotations.Nullable;
 public final class LostKeyFinder {
   private static final int STEPS_PER_PAGE = 20;
 
-  /** One pass over the objects or uploads of one shard. */
-  private interface Scan {
+  /** A step may wait for silent nodes, and the client waits for the page. */
+  private static final Duration MAX_PAGE_DURATION = Duration.ofSeconds(3);
+
+  private interface ScanStep {
     /** Adds the next matches to {@code findings}, and returns the next cursor, empty at the end. */
     ByteString readNext(ByteString cursor, Findings findings);
   }
+
+  /** One pass over the objects, uploads or awaited rows of one shard. */
+  private record Scan(int shardId, ScanStep step) {}
 
   private record Findings(List<LostKey> objects, List<LostUpload> uploads) {}
 
   private final OperationsContext context;
 
+  /** They keep the indexes of their scans, since they may answer between two pages. */
+  private final Set<Integer> silentShardIds = new HashSet<>();
+
+  /** Creates the finder of one page. */
   public LostKeyFinder(OperationsContext context) {
     this.context = context;
   }
 
   /**
-   * Lists the objects in lost extents, then those that lost commits have left dangling or a forced
+   * Lists the objects in lost extents, then those that lost commits have left dangling or a
    * failover without bytes, and then the unfinished uploads in lost extents.
    */
   LostKeyPage listLostKeys(PageRequest page) {
-    List<Shard> shards = listShards(/* removedNodeIds= */ Set.of());
-    Set<String> skippedRegions =
-        shards.stream()
-            .map(Shard::getHomeRegion)
-            .distinct()
-            .filter(region -> StandbyCheck.isAbandonedAndAway(context, region))
-            .collect(Collectors.toSet());
-    Predicate<Shard> isChecked = shard -> !skippedRegions.contains(shard.getHomeRegion());
-    List<Shard> checkedShards = shards.stream().filter(isChecked).toList();
+    ClusterSnapshot snapshot = context.cluster().getView().refresh().join();
+    List<Shard> shards = snapshot.getShards();
     ExtentTails tails =
-        context.callReplication(admin -> admin.findLostBytes(checkedShards, _ -> true)).join();
+        collectTails(shards, (admin, shard) -> admin.findLostBytes(List.of(shard), _ -> true));
     ExtentTails finalTails =
-        context
-            .callReplication(
-                admin -> admin.findLostBytes(checkedShards, row -> !ExtentRows.mayRecover(row)))
-            .join();
-    // A skipped shard keeps the indexes of its scans, since it may answer between two pages.
-    List<Scan> scans =
-        createExtentScans(shards, isChecked, tails, finalTails, /* scansUploads= */ false);
+        collectTails(
+            shards,
+            (admin, shard) ->
+                admin.findLostBytes(List.of(shard), row -> !ExtentRows.mayRecover(row)));
+    List<Scan> scans = createExtentScans(shards, tails, finalTails, /* scansUploads= */ false);
     for (Shard shard : shards) {
       scans.add(
-          (cursor, findings) ->
-              !isChecked.test(shard)
-                  ? ByteString.EMPTY
-                  : addObjects(
+          new Scan(
+              shard.getId(),
+              (cursor, findings) ->
+                  addObjects(
                       context
                           .startCall(() -> context.router().findDanglingKeys(shard.getId(), cursor))
                           .join(),
                       _ -> false,
-                      findings));
+                      findings)));
     }
-    for (AwaitedKeyScan scan : AwaitedKeyScan.listScans(context)) {
-      scans.add(
-          (cursor, findings) ->
-              skippedRegions.contains(scan.bucket().getHomeRegion())
-                  ? ByteString.EMPTY
-                  : addObjects(scan.readNext(cursor), _ -> scan.mayRecover(), findings));
-    }
-    scans.addAll(createExtentScans(shards, isChecked, tails, finalTails, /* scansUploads= */ true));
-    return readPage(
-        scans,
-        page.cursor(),
-        skippedRegions.stream()
-            .filter(region -> !context.getSnapshot().listBucketNames(region).isEmpty())
-            .sorted()
-            .toList());
+    scans.addAll(
+        createAwaitedScans(
+            snapshot,
+            AwaitedQueue.listPromotedQueues(snapshot),
+            row -> row.getAvailability() != Availability.READABLE,
+            row -> row.getAvailability() == Availability.UNREADABLE));
+    scans.addAll(createExtentScans(shards, tails, finalTails, /* scansUploads= */ true));
+    return readPage(snapshot, scans, page.cursor());
   }
 
   /**
-   * Returns a page of the objects with bytes in {@code tails}, except in a home that has only
-   * {@code removedNodeIds}.
+   * Returns a page of the objects that the removal of {@code nodeIds} may lose, except those whose
+   * rows only a home of these nodes has.
    */
-  public LostKeyPage listKeys(ExtentTails tails, Set<Integer> removedNodeIds, String cursor) {
-    return readPage(
-        createExtentScans(
-            listShards(removedNodeIds), _ -> true, tails, tails, /* scansUploads= */ false),
-        cursor,
-        /* uncheckedRegions= */ List.of());
+  public LostKeyPage listKeysAtRisk(Set<Integer> nodeIds, String cursor) {
+    ClusterSnapshot snapshot = context.cluster().getView().refresh().join();
+    List<Shard> shards = snapshot.listRemainingShards(nodeIds);
+    ExtentTails tails =
+        collectTails(shards, (admin, shard) -> admin.findBytesAtRisk(List.of(shard), nodeIds));
+    List<Scan> scans = createExtentScans(shards, tails, tails, /* scansUploads= */ false);
+    scans.addAll(
+        createAwaitedScans(
+            snapshot,
+            AwaitedQueue.listServingQueues(snapshot, nodeIds),
+            row -> row.dependsOnNodes(nodeIds),
+            _ -> false));
+    return readPage(snapshot, scans, cursor);
   }
 
-  private List<Shard> listShards(Set<Integer> removedNodeIds) {
-    return context.cluster().getView().refresh().join().listRemainingShards(removedNodeIds);
+  /** Merges the answers of {@code shards}, and records those that give none. */
+  private ExtentTails collectTails(
+      List<Shard> shards,
+      BiFunction<ReplicationAdmin, Shard, CompletableFuture<ExtentTails>> findTails) {
+    Map<Shard, CompletableFuture<ExtentTails>> calls =
+        Maps.toMap(
+            shards.stream().filter(shard -> !silentShardIds.contains(shard.getId())).toList(),
+            shard -> context.callReplication(admin -> findTails.apply(admin, shard)));
+    Map<Long, Long> offsets = new TreeMap<>();
+    calls.forEach(
+        (shard, call) ->
+            offsets.putAll(
+                callShard(shard.getId(), call::join, ExtentTails.NONE).startOffsetsByExtentId()));
+    return new ExtentTails(offsets);
+  }
+
+  /** Returns {@code fallback} if the shard does not answer, so that it costs only its own keys. */
+  private <T> T callShard(int shardId, Supplier<T> call, T fallback) {
+    try {
+      return silentShardIds.contains(shardId) ? fallback : call.get();
+    } catch (CompletionException e) {
+      if (!(Futures.unwrap(e) instanceof IndexException)) {
+        throw e;
+      }
+      silentShardIds.add(shardId);
+      return fallback;
+    }
   }
 
   /** An object in {@code tails} may recover unless it also has bytes in {@code finalTails}. */
   private List<Scan> createExtentScans(
-      List<Shard> shards,
-      Predicate<Shard> isChecked,
-      ExtentTails tails,
-      ExtentTails finalTails,
-      boolean scansUploads) {
+      List<Shard> shards, ExtentTails tails, ExtentTails finalTails, boolean scansUploads) {
     List<Scan> scans = new ArrayList<>();
     for (Shard shard : shards) {
-      scans.add(
+      ScanStep step =
           (cursor, findings) -> {
-            if (!isChecked.test(shard)) {
-              return ByteString.EMPTY;
-            }
             FoundKeys found = findKeys(shard, tails, scansUploads, cursor);
             Set<FoundKey> finalKeys =
                 finalTails.equals(tails)
@@ -139,9 +175,54 @@ public final class LostKeyFinder {
                         cursor,
                         found.getNextCursor());
             return addObjects(found, key -> !finalKeys.contains(key), findings);
-          });
+          };
+      scans.add(new Scan(shard.getId(), step));
     }
     return scans;
+  }
+
+  /** Their cursor is the number of the last awaited row. */
+  private List<Scan> createAwaitedScans(
+      ClusterSnapshot snapshot,
+      List<AwaitedQueue> queues,
+      Predicate<AwaitedCopies> isListed,
+      Predicate<AwaitedCopies> mayRecover) {
+    AwaitedScan scan = context.createAwaitedScan(snapshot);
+    List<Scan> scans = new ArrayList<>();
+    for (AwaitedQueue queue : queues) {
+      ScanStep step =
+          (cursor, findings) -> {
+            long afterNumber = cursor.isEmpty() ? 0 : Longs.fromByteArray(cursor.toByteArray());
+            AwaitedScan.Page page =
+                context.startCall(() -> scan.readPage(queue, afterNumber, _ -> true)).join();
+            Map<FoundKey, Boolean> mayRecoverByKey = new LinkedHashMap<>();
+            page.rows().stream()
+                .filter(isListed)
+                .forEach(
+                    row ->
+                        mayRecoverByKey.merge(
+                            describeKey(row), mayRecover.test(row), Boolean::logicalAnd));
+            var found = FoundKeys.newBuilder().addAllKeys(mayRecoverByKey.keySet());
+            page.lastNumber()
+                .ifPresent(
+                    number -> found.setNextCursor(ByteString.copyFrom(Longs.toByteArray(number))));
+            return addObjects(
+                found.build(), key -> mayRecoverByKey.getOrDefault(key, false), findings);
+          };
+      scans.add(new Scan(queue.shardId(), step));
+    }
+    return scans;
+  }
+
+  private static FoundKey describeKey(AwaitedCopies copies) {
+    AwaitedRow row = copies.row();
+    var key =
+        FoundKey.newBuilder()
+            .setBucketId(copies.queue().primary().getId())
+            .setKey(row.getKey())
+            .setIsNoncurrent(row.getIsNoncurrent());
+    key.getVersionIdBuilder().setNumber(row.getHasVersionId() ? row.getVersion() : 0);
+    return key.build();
   }
 
   /**
@@ -212,14 +293,21 @@ public final class LostKeyFinder {
         mayRecover);
   }
 
-  private LostKeyPage readPage(List<Scan> scans, String cursor, List<String> uncheckedRegions) {
+  private LostKeyPage readPage(ClusterSnapshot snapshot, List<Scan> scans, String cursor) {
     String[] cursorParts = (cursor.isEmpty() ? "0:" : cursor).split(":", 2);
     int scanIndex = Integer.parseInt(cursorParts[0]);
     checkArgument(cursorParts.length == 2 && scanIndex >= 0, "cursor=%s is invalid", cursor);
     ByteString shardCursor = ByteString.fromHex(cursorParts[1]);
     var findings = new Findings(new ArrayList<>(), new ArrayList<>());
-    for (int stepCount = 0; stepCount < STEPS_PER_PAGE && scanIndex < scans.size(); stepCount++) {
-      shardCursor = scans.get(scanIndex).readNext(shardCursor, findings);
+    long endNanos = System.nanoTime() + MAX_PAGE_DURATION.toNanos();
+    for (int stepCount = 0;
+        stepCount < STEPS_PER_PAGE && scanIndex < scans.size() && System.nanoTime() - endNanos < 0;
+        stepCount++) {
+      Scan scan = scans.get(scanIndex);
+      ByteString startCursor = shardCursor;
+      shardCursor =
+          callShard(
+              scan.shardId(), () -> scan.step().readNext(startCursor, findings), ByteString.EMPTY);
       if (shardCursor.isEmpty()) {
         scanIndex++;
       }
@@ -230,6 +318,21 @@ public final class LostKeyFinder {
         scanIndex < scans.size()
             ? scanIndex + ":" + HexFormat.of().formatHex(shardCursor.toByteArray())
             : null,
-        uncheckedRegions);
+        listUncheckedRegions(snapshot));
+  }
+
+  /** A silent home matters only if it has a bucket, or the standby of one that is lost. */
+  private List<String> listUncheckedRegions(ClusterSnapshot snapshot) {
+    return snapshot.getShards().stream()
+        .filter(shard -> silentShardIds.contains(shard.getId()))
+        .map(Shard::getHomeRegion)
+        .distinct()
+        .filter(
+            region ->
+                !snapshot.listBucketNames(region).isEmpty()
+                    || Standbys.listPrimaries(snapshot, region).stream()
+                        .anyMatch(primary -> snapshot.isRegionLost(primary.getHomeRegion())))
+        .sorted()
+        .toList();
   }
 }

@@ -2,6 +2,7 @@ package io.homeward.operations;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Sets;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.NodeHealth.Liveness;
@@ -27,8 +28,13 @@ import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.api.ExtentTails;
 import io.homeward.shard.api.IndexException;
 import io.homeward.shard.client.ExtentCatalogClient;
+import io.homeward.shard.client.standby.FragmentCopies;
+import io.homeward.shard.client.standby.FragmentCopies.Availability;
+import io.homeward.shard.client.standby.FragmentLocator;
 import io.homeward.storage.Placements;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +86,7 @@ final class ObjectLocator {
       request.setRange(Placements.createRange(offset, size - offset));
       page = lookUpObject(name, bucketRef, request.build());
     }
-    List<ObjectLocation.Extent> extents = describeExtents(fragmentsByExtentId);
+    List<ObjectLocation.Extent> extents = describeExtents(snapshot, bucket, fragmentsByExtentId);
     String state = getState(extents, bucket.getHomeRegion());
     if (state.equals(ObjectLocation.LOST)) {
       // The extents of a replaced version lose their rows too. This fails if it was replaced.
@@ -132,24 +138,68 @@ final class ObjectLocator {
   }
 
   private List<ObjectLocation.Extent> describeExtents(
-      Map<Long, List<Fragment>> fragmentsByExtentId) {
-    Set<Long> extentIds = fragmentsByExtentId.keySet();
+      ClusterSnapshot snapshot, Bucket bucket, Map<Long, List<Fragment>> fragmentsByExtentId) {
+    Set<Long> ownIds =
+        Sets.filter(
+            fragmentsByExtentId.keySet(),
+            extentId ->
+                snapshot
+                    .findShard(ExtentIds.getShardId(extentId))
+                    .filter(shard -> shard.getHomeRegion().equals(bucket.getHomeRegion()))
+                    .isPresent());
     Map<Long, ExtentLocation> locations =
-        context.startCall(() -> catalog.locateExtents(extentIds)).join().stream()
+        context.startCall(() -> catalog.locateExtents(ownIds)).join().stream()
             .collect(Collectors.toMap(ExtentLocation::getExtentId, location -> location));
-    ExtentTails lostBytes = context.startCall(() -> catalog.findLostBytes(extentIds)).join();
-    return fragmentsByExtentId.entrySet().stream()
-        .map(entry -> describeExtent(entry.getValue(), locations.get(entry.getKey()), lostBytes))
-        .toList();
+    ExtentTails lostBytes = context.startCall(() -> catalog.findLostBytes(ownIds)).join();
+    var locator =
+        new FragmentLocator(
+            context.rpc(), context.router(), snapshot, context.cluster().getHealth());
+    List<Fragment> awaitedFragments =
+        fragmentsByExtentId.values().stream()
+            .flatMap(List::stream)
+            .filter(fragment -> !ownIds.contains(fragment.getExtentId()))
+            .toList();
+    Map<Fragment, FragmentCopies> awaitedCopies =
+        context.startCall(() -> locator.locateFragments(awaitedFragments)).join();
+    List<ObjectLocation.Extent> extents = new ArrayList<>();
+    fragmentsByExtentId.forEach(
+        (extentId, fragments) -> {
+          if (ownIds.contains(extentId)) {
+            ExtentLocation location = locations.get(extentId);
+            extents.add(
+                describeExtent(
+                    fragments, location, assessOwnExtent(fragments, location, lostBytes)));
+          } else {
+            FragmentCopies worst =
+                Collections.max(
+                    fragments.stream().map(awaitedCopies::get).toList(),
+                    Comparator.comparing(FragmentCopies::availability));
+            extents.add(
+                describeExtent(fragments, worst.location().orElse(null), worst.availability()));
+          }
+        });
+    return extents;
+  }
+
+  private Availability assessOwnExtent(
+      List<Fragment> fragments, @Nullable ExtentLocation extent, ExtentTails lostBytes) {
+    if (extent != null && fragments.stream().noneMatch(lostBytes::overlaps)) {
+      return Availability.READABLE;
+    }
+    return extent == null || isLossFinal(extent.getExtentId())
+        ? Availability.LOST
+        : Availability.UNREADABLE;
   }
 
   private ObjectLocation.Extent describeExtent(
-      List<Fragment> fragments, @Nullable ExtentLocation extent, ExtentTails lostBytes) {
+      List<Fragment> fragments, @Nullable ExtentLocation extent, Availability availability) {
+    boolean isLost = availability == Availability.LOST;
+    boolean isUnreadable = availability == Availability.UNREADABLE;
     String id = "%016x".formatted(fragments.getFirst().getExtentId());
     long bytes = fragments.stream().mapToLong(Fragment::getLength).sum();
     if (extent == null) {
       return new ObjectLocation.Extent(
-          id, "", List.of(), List.of(), "", bytes, /* isLost= */ true, /* isUnreadable= */ false);
+          id, "", List.of(), List.of(), "", bytes, isLost, isUnreadable);
     }
     ExtentLocation location =
         Placements.preferHomePrefix(
@@ -159,8 +209,6 @@ final class ObjectLocator {
             .map(replica -> replica.getNodeId())
             .toList();
     Layout layout = location.getPlacement().getLayout();
-    boolean lacksBytes = fragments.stream().anyMatch(lostBytes::overlaps);
-    boolean isLost = lacksBytes && isLossFinal(extent.getExtentId());
     return new ObjectLocation.Extent(
         id,
         location.getRegion(),
@@ -176,7 +224,7 @@ final class ObjectLocator {
             : "copies",
         bytes,
         isLost,
-        lacksBytes && !isLost);
+        isUnreadable);
   }
 
   private boolean isLossFinal(long extentId) {

@@ -11,6 +11,7 @@ import io.homeward.rpc.RpcClient;
 import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.shard.client.IndexClient;
 import io.homeward.shard.client.routing.IndexRouter;
+import io.homeward.shard.client.standby.AwaitedScan;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -39,6 +40,11 @@ public record OperationsContext(
   /** The client belongs to the scheduler of {@code rpc}. */
   public ExtentCatalogClient createCatalogClient() {
     return new ExtentCatalogClient(router, cluster.getView(), new SplittableRandom());
+  }
+
+  /** The scan belongs to the scheduler of {@code rpc}. */
+  public AwaitedScan createAwaitedScan(ClusterSnapshot snapshot) {
+    return new AwaitedScan(rpc, router, snapshot, cluster.getHealth());
   }
 
   /** Starts {@code call} on the extent side of the operator's commands. */

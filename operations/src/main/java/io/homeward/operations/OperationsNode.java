@@ -81,13 +81,14 @@ public final class OperationsNode {
     router.addMethod(AdminMethods.GET_BUCKET_USAGE, usage::getUsage);
     router.addMethod(AdminMethods.LIST_USAGES, _ -> usage.listUsages().join());
     router.permitMonitoring(AdminMethods.GET_BUCKET_USAGE, AdminMethods.LIST_USAGES);
-    router.addMethod(AdminMethods.LIST_LOST_KEYS, new LostKeyFinder(context)::listLostKeys);
+    router.addMethod(
+        AdminMethods.LIST_LOST_KEYS, page -> new LostKeyFinder(context).listLostKeys(page));
     router.addMethod(
         AdminMethods.CHECK_CONSISTENCY,
         request ->
             request.skipStandbys()
                 ? new StandbyCheck(context)
-                    .omitAbandonedHomes(checkConsistency(request.verifyBlocks()))
+                    .omitFormerHomes(checkConsistency(request.verifyBlocks()))
                 : new StandbyCheck(context)
                     .addComparisons(checkConsistency(request.verifyBlocks())));
     router.requireClientHeader(AdminMethods.CHECK_CONSISTENCY);

@@ -1,5 +1,6 @@
 package io.homeward.operations;
 
+import com.google.common.collect.Maps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
@@ -7,12 +8,18 @@ import io.homeward.common.Futures;
 import io.homeward.operations.status.StandbyStatuses;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.relocation.FsckReport;
+import io.homeward.shard.client.standby.AwaitedCopies;
+import io.homeward.shard.client.standby.AwaitedQueue;
+import io.homeward.shard.client.standby.AwaitedScan;
+import io.homeward.shard.client.standby.FragmentCopies.Availability;
 import io.homeward.shard.client.standby.StandbyComparison;
 import io.homeward.shard.client.standby.StandbyReport;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** The standbys' part of {@code fsck}. Its calls block. */
@@ -59,13 +66,30 @@ record StandbyCheck(OperationsContext context) {
         }
       }
     }
-    for (AwaitedKeyScan scan : AwaitedKeyScan.listScans(context)) {
-      // With a standby, the comparison or its absence is reported already.
-      if (!Standbys.hasStandby(scan.bucket()) && scan.findsKeys()) {
-        differenceCount++;
-        problems.add(
-            "missing: objects of %s in shard %d lost their bytes in a failover; `homeward lost-keys` lists them"
-                .formatted(scan.bucket().getName(), scan.shardId()));
+    ClusterSnapshot snapshot = context.getSnapshot();
+    AwaitedScan scan = context.createAwaitedScan(snapshot);
+    Map<AwaitedQueue, CompletableFuture<List<AwaitedCopies>>> unreadableRows =
+        Maps.toMap(
+            AwaitedQueue.listPromotedQueues(snapshot),
+            queue ->
+                context.startCall(
+                    () ->
+                        scan.findFirstRows(
+                            List.of(queue),
+                            _ -> true,
+                            row -> row.getAvailability() != Availability.READABLE)));
+    for (var entry : unreadableRows.entrySet()) {
+      String name =
+          "%s in shard %d".formatted(entry.getKey().primary().getName(), entry.getKey().shardId());
+      try {
+        if (!entry.getValue().join().isEmpty()) {
+          differenceCount++;
+          problems.add(
+              "missing: objects of %s lost their bytes in a failover; `homeward lost-keys` lists them"
+                  .formatted(name));
+        }
+      } catch (CompletionException e) {
+        unchecked.add("awaited bytes of " + name);
       }
     }
     return report.withStandbyFindings(differenceCount, unchecked, problems);
@@ -73,13 +97,14 @@ record StandbyCheck(OperationsContext context) {
 
   /**
    * Returns {@code report} without the unreachable shards and nodes of former primaries' homes that
-   * have no bucket.
+   * have no bucket. The scan of the awaited bytes lists the objects that depend on them.
    */
-  FsckReport omitAbandonedHomes(FsckReport report) {
+  FsckReport omitFormerHomes(FsckReport report) {
     ClusterSnapshot snapshot = context.getSnapshot();
     Set<String> names = new HashSet<>();
     for (String region : snapshot.getHomeRegionNames()) {
-      if (isAbandonedAndAway(context, region) && snapshot.listBucketNames(region).isEmpty()) {
+      if (Standbys.listPrimaries(snapshot, region).stream().anyMatch(Standbys::isPromoted)
+          && snapshot.listBucketNames(region).isEmpty()) {
         snapshot.getShards(region).forEach(shard -> names.add("shard " + shard.getId()));
         snapshot
             .getNodes(region)
@@ -90,15 +115,5 @@ record StandbyCheck(OperationsContext context) {
       }
     }
     return report.withoutUnreachable(names);
-  }
-
-  /**
-   * Returns whether a forced failover has taken a bucket from {@code region}, which does not
-   * answer.
-   */
-  static boolean isAbandonedAndAway(OperationsContext context, String region) {
-    return !context.cluster().getHealth().isRegionReachable(region)
-        && Standbys.listPrimaries(context.getSnapshot(), region).stream()
-            .anyMatch(primary -> primary.getSettings().getStandby().hasAbandonment());
   }
 }

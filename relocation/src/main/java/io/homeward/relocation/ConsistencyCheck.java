@@ -25,6 +25,7 @@ import io.homeward.relocation.inventory.ReplicaComparison;
 import io.homeward.relocation.inventory.ReplicaComparison.Findings;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.api.ReplicaSpread;
+import io.homeward.shard.client.ExtentPages;
 import io.homeward.shard.client.ShardRouter;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageClient;

@@ -13,45 +13,127 @@ import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.rpc.RpcClient;
 import io.homeward.shard.api.ExtentIds;
+import io.homeward.shard.client.ShardRouter;
+import io.homeward.shard.client.standby.AwaitedQueue;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageClient;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Deletes this node's replicas of a lost home's extents, which no shard can retire any more, once
- * all buckets and standbys of that home are deleted. It belongs to the RPC client's scheduler.
+ * all buckets and standbys of that home are deleted and no row of another home awaits them. It
+ * belongs to the RPC client's scheduler.
  */
 final class LostHomeCleanup {
   private static final int PAGE_SIZE = 512;
 
+  /** While some replicas are awaited, which each pass determines by a scan. */
+  private static final Duration RESCAN_INTERVAL = Duration.ofSeconds(20);
+
   private final int nodeId;
   private final Scheduler scheduler;
   private final StorageClient storage;
+  private final ShardRouter router;
   private final ClusterView view;
   private CompletableFuture<?> cleanup = completedFuture(null);
 
-  LostHomeCleanup(int nodeId, RpcClient rpc, ClusterView view) {
+  /** As of the last complete scan. */
+  private Set<Long> awaitedExtentIds = Set.of();
+
+  LostHomeCleanup(int nodeId, RpcClient rpc, ShardRouter router, ClusterView view) {
     this.nodeId = nodeId;
+    this.router = router;
     this.view = view;
     scheduler = rpc.getScheduler();
     storage = new StorageClient(rpc);
   }
 
-  /** Deletes up to one page of replicas for each shard, unless the previous call still runs. */
+  /** Starts a pass over this node's replicas, unless the previous one still runs. */
   void deleteNextReplicas() {
     if (cleanup.isDone()) {
       cleanup =
           Futures.collectAll(
-              listObsoleteShardIds(view.getSnapshot()).stream().map(this::deletePage).toList());
+                  listObsoleteShardIds(view.getSnapshot()).stream()
+                      .map(shardId -> listKeys(shardId, createStartKey(shardId)))
+                      .toList())
+              .thenCompose(
+                  pages ->
+                      pages.stream().allMatch(List::isEmpty) ? completedFuture(null) : runPass());
     }
   }
 
-  private CompletableFuture<Void> deletePage(int shardId) {
-    var request =
-        ListReplicasRequest.newBuilder()
-            .setStartAfter(Placements.createKey(ExtentIds.create(shardId, 0), 0))
-            .setLimit(PAGE_SIZE);
+  /** Returns whether a bucket may need this extent of a lost shard, so that a repair is useful. */
+  boolean mayBeAwaited(long extentId) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    return awaitedExtentIds.contains(extentId)
+        || snapshot.getLostShards().stream()
+            .filter(shard -> shard.getId() == ExtentIds.getShardId(extentId))
+            .anyMatch(shard -> Standbys.isSourceRegion(snapshot, shard.getHomeRegion()));
+  }
+
+  /** Asks the map's leader, because a resume of the map may have abandoned this node's copy. */
+  private CompletableFuture<Void> runPass() {
+    Set<Long> extentIds = new HashSet<>();
+    return Futures.completeOn(scheduler, view.refresh())
+        .thenCompose(
+            snapshot ->
+                Futures.collectAll(
+                        AwaitedQueue.listLostShardQueues(snapshot).stream()
+                            .map(queue -> collectAwaitedIds(snapshot, queue, 0, extentIds))
+                            .toList())
+                    .thenCompose(
+                        _ -> {
+                          awaitedExtentIds = extentIds;
+                          return Futures.collectAll(
+                              listObsoleteShardIds(snapshot).stream()
+                                  .map(shardId -> deleteReplicas(shardId, createStartKey(shardId)))
+                                  .toList());
+                        }))
+        .thenCompose(
+            _ ->
+                extentIds.isEmpty()
+                    ? completedFuture(null)
+                    : Futures.sleep(scheduler, RESCAN_INTERVAL));
+  }
+
+  private CompletableFuture<Void> collectAwaitedIds(
+      ClusterSnapshot snapshot, AwaitedQueue queue, long afterNumber, Set<Long> extentIds) {
+    return queue
+        .readRows(router, afterNumber)
+        .thenCompose(
+            page -> {
+              page.getRowsList().stream()
+                  .filter(row -> snapshot.isShardLost(AwaitedQueue.getSourceShardId(row)))
+                  .flatMap(row -> row.getFragmentsList().stream())
+                  .forEach(fragment -> extentIds.add(fragment.getExtentId()));
+              return page.getHasMore()
+                  ? collectAwaitedIds(
+                      snapshot, queue, page.getRowsList().getLast().getNumber(), extentIds)
+                  : completedFuture(null);
+            });
+  }
+
+  private CompletableFuture<Void> deleteReplicas(int shardId, ReplicaKey startAfter) {
+    return listKeys(shardId, startAfter)
+        .thenCompose(
+            keys ->
+                keys.isEmpty()
+                    ? completedFuture(null)
+                    : storage
+                        .deleteReplicas(
+                            nodeId,
+                            keys.stream()
+                                .filter(key -> !awaitedExtentIds.contains(key.getExtentId()))
+                                .toList())
+                        .thenCompose(_ -> deleteReplicas(shardId, keys.getLast())));
+  }
+
+  private CompletableFuture<List<ReplicaKey>> listKeys(int shardId, ReplicaKey startAfter) {
+    var request = ListReplicasRequest.newBuilder().setStartAfter(startAfter).setLimit(PAGE_SIZE);
     return storage
         .listReplicas(nodeId, request.build())
         .thenApply(
@@ -59,19 +141,11 @@ final class LostHomeCleanup {
                 page.getReplicasList().stream()
                     .map(ReplicaInfo::getKey)
                     .filter(key -> ExtentIds.getShardId(key.getExtentId()) == shardId)
-                    .toList())
-        .thenCompose(
-            keys -> keys.isEmpty() ? completedFuture(null) : deleteIfObsolete(shardId, keys));
+                    .toList());
   }
 
-  /** Asks the map's leader, because a resume of the map may have abandoned this node's copy. */
-  private CompletableFuture<Void> deleteIfObsolete(int shardId, List<ReplicaKey> keys) {
-    return Futures.completeOn(scheduler, view.refresh())
-        .thenCompose(
-            snapshot ->
-                listObsoleteShardIds(snapshot).contains(shardId)
-                    ? storage.deleteReplicas(nodeId, keys)
-                    : completedFuture(null));
+  private static ReplicaKey createStartKey(int shardId) {
+    return Placements.createKey(ExtentIds.create(shardId, 0), 0);
   }
 
   private static List<Integer> listObsoleteShardIds(ClusterSnapshot snapshot) {

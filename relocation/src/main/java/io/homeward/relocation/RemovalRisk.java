@@ -14,6 +14,7 @@ import io.homeward.protocol.storage.Replica;
 import io.homeward.rpc.RpcClient;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.api.ExtentTails;
+import io.homeward.shard.client.ExtentPages;
 import io.homeward.shard.client.ShardRouter;
 import io.homeward.storage.Placements;
 import io.homeward.storage.ReplicaInspection;
@@ -55,9 +56,8 @@ final class RemovalRisk {
     this.removedNodeIds = new TreeSet<>(removedNodeIds);
   }
 
-  CompletableFuture<ExtentTails> findBytes() {
-    return Futures.collectAll(
-            snapshot.listRemainingShards(removedNodeIds).stream().map(this::examineShard).toList())
+  CompletableFuture<ExtentTails> findBytes(List<Shard> shards) {
+    return Futures.collectAll(shards.stream().map(this::examineShard).toList())
         .thenApply(_ -> new ExtentTails(startOffsetsByExtentId));
   }
 

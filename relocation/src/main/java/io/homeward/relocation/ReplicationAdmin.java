@@ -18,7 +18,11 @@ import io.homeward.protocol.extents.Rebalance;
 import io.homeward.rpc.RpcClient;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.api.ExtentTails;
+import io.homeward.shard.client.ExtentPages;
 import io.homeward.shard.client.ShardRouter;
+import io.homeward.shard.client.standby.AwaitedCopies;
+import io.homeward.shard.client.standby.AwaitedQueue;
+import io.homeward.shard.client.standby.AwaitedScan;
 import io.homeward.storage.StorageClient;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +62,10 @@ public final class ReplicationAdmin {
             snapshot.getShards(),
             shard -> addStatistics(shard, statistics).exceptionally(_ -> null))
         .thenCompose(
-            _ -> new ReplicationStatusCollector(snapshot, health, rpc, statistics).collect());
+            _ -> new ReplicationStatusCollector(snapshot, health, rpc, statistics).collect())
+        .thenCombine(
+            new UncatalogedBytes(rpc, snapshot, createAwaitedScan(snapshot)).collect(),
+            (status, uncataloged) -> uncataloged.addTo(status));
   }
 
   /** Checks the index against the disks. With {@code verifiesBlocks}, every block is read. */
@@ -128,7 +135,42 @@ public final class ReplicationAdmin {
    * {@code nodeIds} are removed. It fails if a shard is unreachable.
    */
   public CompletableFuture<ExtentTails> findBytesAtRisk(Set<Integer> nodeIds) {
-    return new RemovalRisk(view.getSnapshot(), health, rpc, router, nodeIds).findBytes();
+    return findBytesAtRisk(view.getSnapshot().listRemainingShards(nodeIds), nodeIds);
+  }
+
+  /** Like {@link #findBytesAtRisk(Set)}, for the extents of {@code shards}. */
+  public CompletableFuture<ExtentTails> findBytesAtRisk(List<Shard> shards, Set<Integer> nodeIds) {
+    return new RemovalRisk(view.getSnapshot(), health, rpc, router, nodeIds).findBytes(shards);
+  }
+
+  /**
+   * Returns some of the rows whose awaited bytes the other nodes cannot be shown to cover if {@code
+   * nodeIds} are removed, at least one for each such bucket. It fails if a shard is unreachable.
+   */
+  public CompletableFuture<List<AwaitedCopies>> findAwaitedRowsAtRisk(Set<Integer> nodeIds) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    return createAwaitedScan(snapshot)
+        .findFirstRows(
+            AwaitedQueue.listServingQueues(snapshot, nodeIds),
+            _ -> true,
+            row -> row.dependsOnNodes(nodeIds));
+  }
+
+  /**
+   * Returns some of the rows that await bytes of a lost home from {@code nodeIds}, at least one for
+   * each such bucket. No catalog moves those replicas. It fails if a shard is unreachable.
+   */
+  public CompletableFuture<List<AwaitedCopies>> findRowsAwaitingNodes(Set<Integer> nodeIds) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    return createAwaitedScan(snapshot)
+        .findFirstRows(
+            AwaitedQueue.listLostShardQueues(snapshot),
+            row -> snapshot.isShardLost(AwaitedQueue.getSourceShardId(row)),
+            row -> row.mayUseNodes(nodeIds));
+  }
+
+  private AwaitedScan createAwaitedScan(ClusterSnapshot snapshot) {
+    return new AwaitedScan(rpc, router, snapshot, health);
   }
 
   private CompletableFuture<Void> addStatistics(

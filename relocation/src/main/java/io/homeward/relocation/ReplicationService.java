@@ -73,9 +73,18 @@ public final class ReplicationService implements AutoCloseable {
     interimReplicas =
         new InterimReplicas(
             nodeId, rpc, router, copier, pendingPlacements, probe, random, registry);
-    interimRepair = new InterimRepair(nodeId, rpc, pendingPlacements, probe, view, health, random);
+    lostHomeCleanup = new LostHomeCleanup(nodeId, rpc, router, view);
+    interimRepair =
+        new InterimRepair(
+            nodeId,
+            rpc,
+            pendingPlacements,
+            probe,
+            lostHomeCleanup::mayBeAwaited,
+            view,
+            health,
+            random);
     journalCleanup = new JournalCleanup(nodeId, rpc, router, view, storage);
-    lostHomeCleanup = new LostHomeCleanup(nodeId, rpc, view);
     inventory =
         new InventoryReconciler(
             nodeId,

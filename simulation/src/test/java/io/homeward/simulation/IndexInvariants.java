@@ -157,6 +157,13 @@ final class IndexInvariants {
         .forEach(row -> exposedExtentIds.add(ExtentRows.getId(row)));
   }
 
+  /** From now on, the extents of the shards of {@code region} may be released or deleted. */
+  void unprotectExtents(String region) {
+    issuedExtentIds.stream()
+        .filter(extentId -> getHomeRegion.apply(ExtentIds.getShardId(extentId)).equals(region))
+        .forEach(unprotectedExtentIds::add);
+  }
+
   /** Forgets a shard of a home that has been removed as lost. */
   void removeShard(int shardId) {
     shardsById.remove(shardId);

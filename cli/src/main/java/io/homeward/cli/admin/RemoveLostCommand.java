@@ -9,6 +9,7 @@ import io.homeward.operations.api.AdminMethod;
 import io.homeward.operations.api.Progress;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Set;
 import picocli.CommandLine.Option;
 
 /**
@@ -47,11 +48,18 @@ abstract class RemoveLostCommand extends OperationCommand {
   @Override
   void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
     try {
-      LostKeysCommand.printKeys(
-          cursor -> client.call(listMethod, new RiskRequest(getName(), cursor)),
-          "At risk: ",
-          output,
-          this::printNotice);
+      Set<String> uncheckedRegions =
+          LostKeysCommand.printKeys(
+              cursor -> client.call(listMethod, new RiskRequest(getName(), cursor)),
+              "At risk: ",
+              output,
+              this::printNotice);
+      if (!uncheckedRegions.isEmpty()) {
+        throw new AdminException(
+            AdminException.UNAVAILABLE,
+            "The shards of regions=%s do not all answer, so more objects may be at risk"
+                .formatted(uncheckedRegions));
+      }
     } catch (AdminException e) {
       // A shard may be unavailable for good, which must not make the removal impossible.
       if (!isLossAccepted || e.getStatusCode() != AdminException.UNAVAILABLE) {

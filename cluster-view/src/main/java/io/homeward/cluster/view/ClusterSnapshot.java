@@ -220,6 +220,11 @@ public final class ClusterSnapshot implements PeerDirectory {
         .toList();
   }
 
+  public boolean isShardLost(int shardId) {
+    return findShard(shardId).isEmpty()
+        && getLostShards().stream().anyMatch(shard -> shard.getId() == shardId);
+  }
+
   /** Returns the shards of {@code homeRegion} in hash order. */
   public List<Shard> getShards(String homeRegion) {
     return shardsByRegion.get(homeRegion);

@@ -56,18 +56,15 @@ public final class Standbys {
     return settings.build();
   }
 
-  /** Returns whether a forced failover has taken a bucket from the home of {@code shardId}. */
-  public static boolean isAbandonedShard(ClusterSnapshot snapshot, int shardId) {
+  /** Returns whether a bucket or its standby may await bytes from its copy in {@code region}. */
+  public static boolean isSourceRegion(ClusterSnapshot snapshot, String region) {
     return snapshot.getBuckets().stream()
-        .map(bucket -> bucket.getSettings().getStandby())
-        .filter(StandbyBucket::hasAbandonment)
+        .filter(Standbys::hasStandby)
         .anyMatch(
-            standby ->
-                snapshot.getMap().getShardsList().stream()
-                    .anyMatch(
-                        shard ->
-                            shard.getId() == shardId
-                                && shard.getHomeRegion().equals(standby.getHomeRegion())));
+            bucket ->
+                bucket.getHomeRegion().equals(region)
+                    || (isPromoted(bucket)
+                        && bucket.getSettings().getStandby().getHomeRegion().equals(region)));
   }
 
   /** Returns the map's buckets and their standbys. */

@@ -178,7 +178,7 @@ final class ShardCopier implements Cancellable {
    */
   private CompletableFuture<Void> addTasks(List<AwaitedRow> rows) {
     return catalog
-        .locateForRead(rows.stream().flatMap(ShardCopier::streamExtentIds).distinct().toList())
+        .locateReachable(rows.stream().flatMap(ShardCopier::streamExtentIds).distinct().toList())
         .thenAccept(
             locations -> {
               Map<Long, ExtentLocation> locationsById =

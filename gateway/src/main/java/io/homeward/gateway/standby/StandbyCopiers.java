@@ -91,13 +91,16 @@ public final class StandbyCopiers {
   }
 
   private List<Assignment> listAssignments(ClusterSnapshot snapshot) {
+    // The pending bytes of a lost home outlast the removal of its copy.
+    boolean hasLostHome = !snapshot.getLostShards().isEmpty();
     List<Bucket> buckets =
         Standbys.streamAllCopies(snapshot)
             .filter(copy -> copy.getHomeRegion().equals(context.region()))
             .filter(
                 copy ->
                     copy.getSettings().getIsStandby()
-                        || (Standbys.isPromoted(copy) && Standbys.hasStandby(copy)))
+                        || (Standbys.isPromoted(copy)
+                            && (Standbys.hasStandby(copy) || hasLostHome)))
             .toList();
     if (buckets.isEmpty()) {
       return List.of();

@@ -7,19 +7,24 @@ import io.homeward.operations.status.NodeReports;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.relocation.ReplicationAdmin;
 import io.homeward.relocation.ReplicationStatus.Totals;
+import io.homeward.shard.client.standby.AwaitedCopies;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What still has to move off some nodes.
  *
  * @param staleNodeCount the nodes that still use a map from before the operation, and so may still
  *     write to them
+ * @param awaitingBucketNames the buckets that await bytes of a lost home from them
  */
 record NodeDrain(
     long extentReplicaCount,
     int indexReplicaCount,
     long staleNodeCount,
-    long unreadableExtentCount) {
+    long unreadableExtentCount,
+    List<String> awaitingBucketNames) {
   /** Blocks, and fails with a 503 if a shard does not answer. */
   static Totals fetchTotals(OperationsContext context) {
     return context
@@ -37,6 +42,9 @@ record NodeDrain(
             .filter(state -> state.getMapVersion() < mapVersion)
             .count();
     Totals totals = fetchTotals(context);
+    Set<Integer> nodeIds = nodes.stream().map(Node::getId).collect(Collectors.toSet());
+    List<AwaitedCopies> awaitingRows =
+        context.callReplication(admin -> admin.findRowsAwaitingNodes(nodeIds)).join();
     ClusterSnapshot snapshot = context.getSnapshot();
     return new NodeDrain(
         nodes.stream()
@@ -44,15 +52,23 @@ record NodeDrain(
             .sum(),
         nodes.stream().mapToInt(node -> snapshot.getHostedGroupIds(node.getId()).size()).sum(),
         staleNodeCount,
-        totals.unreadableExtentCount());
+        totals.unreadableExtentCount(),
+        AwaitedCopies.listBucketNames(awaitingRows));
   }
 
   boolean isComplete() {
-    return extentReplicaCount == 0 && indexReplicaCount == 0 && staleNodeCount == 0;
+    return extentReplicaCount == 0
+        && indexReplicaCount == 0
+        && staleNodeCount == 0
+        && awaitingBucketNames.isEmpty();
   }
 
   /** Returns a sentence to append to the progress message, or an empty string. */
   String describeObstacle() {
+    if (!awaitingBucketNames.isEmpty()) {
+      return " The buckets=%s have yet to copy bytes of a removed home from there; `homeward lost-keys` lists those that cannot be read."
+          .formatted(awaitingBucketNames);
+    }
     return extentReplicaCount > 0 && unreadableExtentCount > 0
         ? " An extent that is unreadable through damaged or absent disks moves only once they return, or once its objects in `homeward lost-keys` are deleted."
         : "";

@@ -129,7 +129,12 @@ public final class RegionOperations {
   private Progress fenceLostRegion(LostRemoval removal) {
     String name = removal.name();
     if (!context.getSnapshot().getShards(name).isEmpty()) {
-      checkHomeRemoval(NodeReports.collect(context), removal);
+      checkHomeRemoval(
+          NodeReports.collect(context),
+          removal,
+          removal.acceptDataLoss() && removal.force()
+              ? ""
+              : getDataAtRisk(name).describeRemainingCopies(name));
       context.cluster().removeLostHome(name).join();
     } else if (getState(name) != RegionState.REGION_STATE_LOST) {
       checkArgument(
@@ -170,7 +175,7 @@ public final class RegionOperations {
   }
 
   /** A home serves its buckets without the map's leader, so no region may still reach it. */
-  static void checkHomeRemoval(NodeReports reports, LostRemoval removal) {
+  static void checkHomeRemoval(NodeReports reports, LostRemoval removal, String otherRisks) {
     String name = removal.name();
     checkArgument(
         !reports.isRegionReached(name),
@@ -188,9 +193,10 @@ public final class RegionOperations {
         name);
     checkArgument(
         removal.acceptDataLoss() && removal.force(),
-        "region=%s is a home region: all objects of buckets=%s will be lost even if it returns. Every node there must be stopped for good. Nodes that still run serve those buckets until they reach another home: they acknowledge writes that are lost, and accept revoked keys.%s Confirm with --accept-data-loss --force",
+        "region=%s is a home region: all objects of buckets=%s will be lost even if it returns.%s Every node there must be stopped for good. Nodes that still run serve those buckets until they reach another home: they acknowledge writes that are lost, and accept revoked keys.%s Confirm with --accept-data-loss --force",
         name,
         reports.snapshot().listBucketNames(name),
+        otherRisks,
         silentRegions.isEmpty()
             ? ""
             : " regions=%s do not answer either, and may still use it.".formatted(silentRegions));

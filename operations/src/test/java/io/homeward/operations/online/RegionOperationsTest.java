@@ -47,6 +47,8 @@ class RegionOperationsTest {
 
   private static void checkRemoval(Map<Integer, NodeStateResponse> states, boolean isForced) {
     RegionOperations.checkHomeRemoval(
-        new NodeReports(SNAPSHOT, states), new LostRemoval("fra", true, isForced));
+        new NodeReports(SNAPSHOT, states),
+        new LostRemoval("fra", true, isForced),
+        /* otherRisks= */ "");
   }
 }

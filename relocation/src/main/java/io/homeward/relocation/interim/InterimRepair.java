@@ -37,15 +37,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps pending extents redundant while their shard does not answer. It passes over this node's
- * extents a page at a time, inspects their replicas, and has other nodes of the region write the
- * missing ones. It only adds replicas, so two nodes that both repair an extent waste only space. It
- * belongs to the RPC client's scheduler.
+ * Keeps pending extents redundant while their shard does not answer, or is lost while a bucket
+ * awaits them. It passes over this node's extents a page at a time, inspects their replicas, and
+ * has other nodes of the region write the missing ones. It only adds replicas, so two nodes that
+ * both repair an extent waste only space. It belongs to the RPC client's scheduler.
  */
 public final class InterimRepair {
   private static final Logger LOG = LoggerFactory.getLogger(InterimRepair.class);
@@ -68,6 +69,7 @@ public final class InterimRepair {
   private final Scheduler scheduler;
   private final PendingPlacements placements;
   private final ShardProbe probe;
+  private final LongPredicate isLostExtentAwaited;
   private final ClusterView view;
   private final ClusterHealth health;
   private final RandomGenerator random;
@@ -83,6 +85,7 @@ public final class InterimRepair {
       RpcClient rpc,
       PendingPlacements placements,
       ShardProbe probe,
+      LongPredicate isLostExtentAwaited,
       ClusterView view,
       ClusterHealth health,
       RandomGenerator random) {
@@ -91,6 +94,7 @@ public final class InterimRepair {
     this.scheduler = rpc.getScheduler();
     this.placements = placements;
     this.probe = probe;
+    this.isLostExtentAwaited = isLostExtentAwaited;
     this.view = view;
     this.health = health;
     this.random = random;
@@ -102,7 +106,7 @@ public final class InterimRepair {
     List.copyOf(copiesByExtentId.values()).stream()
         .filter(copy -> hasNodeFailed(copy.targetNodeId()))
         .forEach(copy -> copy.response().cancel(false));
-    for (Shard shard : view.getSnapshot().getShards()) {
+    for (Shard shard : view.getSnapshot().getMap().getShardsList()) {
       if (runningShardIds.add(shard.getId())) {
         continuePass(shard.getId(), ExtentIds.create(shard.getId(), 0));
       }
@@ -127,11 +131,15 @@ public final class InterimRepair {
       runningShardIds.remove(shardId);
       return;
     }
+    List<Long> neededIds =
+        view.getSnapshot().isShardLost(shardId)
+            ? extentIds.stream().filter(isLostExtentAwaited::test).toList()
+            : extentIds;
     probe
         .checkUnreachable(shardId)
         .thenCompose(
             isUnreachable ->
-                isUnreachable ? repairPage(extentIds).thenApply(_ -> true) : completedFuture(false))
+                isUnreachable ? repairPage(neededIds).thenApply(_ -> true) : completedFuture(false))
         .whenComplete(
             (isUnreachable, failure) -> {
               if (failure != null) {

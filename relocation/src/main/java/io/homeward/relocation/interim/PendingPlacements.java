@@ -1,5 +1,6 @@
 package io.homeward.relocation.interim;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
@@ -72,15 +73,7 @@ public final class PendingPlacements {
     server.register(
         ExtentMethods.FIND_PENDING_LOCATIONS,
         rpc.getScheduler(),
-        (_, ids) ->
-            completedFuture(
-                CatalogResponse.newBuilder()
-                    .addAllLocations(
-                        ids.getExtentIdsList().stream()
-                            .flatMap(id -> findRecord(id).stream())
-                            .map(PlacementRecord::getLocation)
-                            .toList())
-                    .build()));
+        (_, ids) -> handleSearch(ids.getExtentIdsList()));
   }
 
   /** Records the location that an extent's first append has carried. */
@@ -147,6 +140,29 @@ public final class PendingPlacements {
     return rpc.call(peerNodeId, ExtentMethods.EXCHANGE_PLACEMENTS, request, OPTIONS)
         .thenAccept(response -> response.getRecordsList().forEach(this::mergeRecord))
         .exceptionally(_ -> null);
+  }
+
+  /** An answer that omits an extent proves its absence, so it waits for the stored records. */
+  private CompletableFuture<CatalogResponse> handleSearch(List<Long> extentIds) {
+    if (!isLoaded) {
+      tick();
+    }
+    return (isLoaded ? completedFuture(null) : maintenance)
+        .thenApply(
+            _ -> {
+              checkState(isLoaded, "nodeId=%s cannot load its pending placements", nodeId);
+              CatalogResponse.Builder response = CatalogResponse.newBuilder();
+              extentIds.stream()
+                  .flatMap(id -> findRecord(id).stream())
+                  .forEach(
+                      record ->
+                          response
+                              .addLocationsBuilder()
+                              .mergeFrom(record.getLocation())
+                              .getPlacementBuilder()
+                              .addAllReplicas(record.getInterimReplicasList()));
+              return response.build();
+            });
   }
 
   private CompletableFuture<PlacementRecordList> handleExchange(List<PlacementRecord> records) {

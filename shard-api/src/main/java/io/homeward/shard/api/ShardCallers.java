@@ -62,7 +62,9 @@ final class ShardCallers {
       case ACQUIRE_TASK, RENEW_LEASES, COMPLETE_TASK, ABANDON_TASK -> Callers.STORAGE_NODES;
       case LOCATE_EXTENTS, REPORT_DAMAGE, LIST_REFERENCES, LIST_EXTENTS, GET_STATISTICS ->
           Callers.MEMBERS;
-      case REBALANCE, FIND_DEAD_FRAGMENTS, REQUEST_NOT_SET -> Callers.INDEX_NODES;
+      // Releases before feature version 5 answer only index nodes.
+      case FIND_DEAD_FRAGMENTS -> Callers.MEMBERS;
+      case REBALANCE, REQUEST_NOT_SET -> Callers.INDEX_NODES;
     };
   }
 }

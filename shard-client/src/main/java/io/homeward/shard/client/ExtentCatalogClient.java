@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
@@ -165,11 +166,14 @@ public final class ExtentCatalogClient {
 
   /** Like {@link #locateExtents}, but see {@link ShardRouter#locateForRead}. */
   public CompletableFuture<List<ExtentLocation>> locateForRead(Collection<Long> extentIds) {
-    return Futures.collectAll(
-            ExtentIds.groupByShard(extentIds).entrySet().stream()
-                .map(group -> router.locateForRead(group.getKey(), group.getValue()))
-                .toList())
-        .thenApply(groups -> groups.stream().flatMap(List::stream).toList());
+    return locatePerShard(extentIds, router::locateForRead);
+  }
+
+  /** Like {@link #locateForRead}, but omits the extents of a shard that fails. Never fails. */
+  public CompletableFuture<List<ExtentLocation>> locateReachable(Collection<Long> extentIds) {
+    return locatePerShard(
+        extentIds,
+        (shardId, ids) -> router.locateForRead(shardId, ids).exceptionally(_ -> List.of()));
   }
 
   /** Returns what is lost of {@code extentIds}: everything of an extent without a row. */
@@ -239,6 +243,16 @@ public final class ExtentCatalogClient {
                 CatalogRequest.newBuilder()
                     .setReportTails(ExtentIdList.newBuilder().addAllExtentIds(group)))
         .thenApply(_ -> null);
+  }
+
+  private static CompletableFuture<List<ExtentLocation>> locatePerShard(
+      Collection<Long> extentIds,
+      BiFunction<Integer, List<Long>, CompletableFuture<List<ExtentLocation>>> locate) {
+    return Futures.collectAll(
+            ExtentIds.groupByShard(extentIds).entrySet().stream()
+                .map(group -> locate.apply(group.getKey(), group.getValue()))
+                .toList())
+        .thenApply(groups -> groups.stream().flatMap(List::stream).toList());
   }
 
   private CompletableFuture<List<CatalogResponse>> callLocate(Collection<Long> extentIds) {

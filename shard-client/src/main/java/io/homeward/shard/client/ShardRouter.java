@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentIdList;
+import io.homeward.protocol.index.AwaitedPage;
+import io.homeward.protocol.index.AwaitedPageRequest;
 import io.homeward.protocol.index.FoundKeys;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.ExtentLocation;
@@ -21,13 +23,20 @@ public interface ShardRouter {
 
   /**
    * Returns the locations of those of the shard's extents that exist, for a read. While the shard
-   * has no leader they may be outdated, which gives the right bytes or a failure (I5). The default
-   * asks only the leader.
+   * has no leader they may be outdated, which gives the right bytes or a failure (I5). Of a shard
+   * that is lost, or silent while another home awaits its bytes, it returns those that can be
+   * found. The default asks only the leader.
    */
   default CompletableFuture<List<ExtentLocation>> locateForRead(int shardId, List<Long> extentIds) {
     var ids = ExtentIdList.newBuilder().addAllExtentIds(extentIds);
     return callCatalog(shardId, CatalogRequest.newBuilder().setLocateExtents(ids).build())
         .thenApply(CatalogResponse::getLocationsList);
+  }
+
+  /** Reads the next rows whose bytes a bucket awaits. The default suits shards without standbys. */
+  default CompletableFuture<AwaitedPage> readAwaitedPage(
+      int shardId, long bucketId, AwaitedPageRequest request) {
+    return CompletableFuture.completedFuture(AwaitedPage.getDefaultInstance());
   }
 
   /** Logs that the shard accepts no more writes of this session or of earlier ones of its slot. */

@@ -22,7 +22,6 @@ import io.homeward.protocol.index.PutTags;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ScanRequest;
-import io.homeward.protocol.index.StandbyQuery;
 import io.homeward.protocol.index.Write;
 import io.homeward.protocol.object.ListPage;
 import io.homeward.protocol.object.ListQuery;
@@ -242,10 +241,7 @@ public final class ShardedIndexClient implements IndexClient {
   @Override
   public CompletableFuture<AwaitedPage> readAwaitedPage(
       int shardId, long bucketId, AwaitedPageRequest request) {
-    var query = StandbyQuery.newBuilder().setBucketId(bucketId).setAwaitedPage(request);
-    return router
-        .runQuery(shardId, Query.newBuilder().setStandby(query))
-        .thenApply(result -> result.getStandby().getAwaitedPage());
+    return router.readAwaitedPage(shardId, bucketId, request);
   }
 
   @Override

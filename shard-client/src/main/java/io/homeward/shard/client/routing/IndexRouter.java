@@ -10,6 +10,8 @@ import io.homeward.common.Scheduler;
 import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.index.AwaitedPage;
+import io.homeward.protocol.index.AwaitedPageRequest;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.FindKeysRequest;
@@ -21,6 +23,7 @@ import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.protocol.index.ShardTime;
+import io.homeward.protocol.index.StandbyQuery;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.rpc.Envelope;
@@ -83,15 +86,23 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
   @Override
   public CompletableFuture<List<ExtentLocation>> locateForRead(int shardId, List<Long> extentIds) {
     var search = new PendingExtentSearch(rpcClient, clusterView.getSnapshot(), health);
-    if (search.replacesShard(shardId)) {
-      return search.locateExtents(extentIds);
+    if (search.snapshot().isShardLost(shardId)) {
+      return search.locateExtents(extentIds).thenApply(PendingExtentSearch.Result::locations);
     }
     Supplier<CompletableFuture<List<ExtentLocation>>> askLeader =
         () -> ShardRouter.super.locateForRead(shardId, extentIds);
     ShardRoute route = routes.findRoute(shardId);
     return route == null || clusterView.getSnapshot().featureVersion() < FeatureVersion.V4
         ? askLeader.get()
-        : new LocationQuery(rpcClient, route, extentIds, askLeader).start();
+        : new LocationQuery(search, route, extentIds, askLeader).start();
+  }
+
+  @Override
+  public CompletableFuture<AwaitedPage> readAwaitedPage(
+      int shardId, long bucketId, AwaitedPageRequest request) {
+    var query = StandbyQuery.newBuilder().setBucketId(bucketId).setAwaitedPage(request);
+    return runQuery(shardId, Query.newBuilder().setStandby(query))
+        .thenApply(result -> result.getStandby().getAwaitedPage());
   }
 
   @Override

@@ -60,6 +60,10 @@ final class ShardRoute {
     return shardId;
   }
 
+  String getHomeRegion() {
+    return homeRegion;
+  }
+
   ShardClock getClock() {
     return clock;
   }

@@ -1,4 +1,4 @@
-package io.homeward.relocation;
+package io.homeward.shard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -6,19 +6,18 @@ import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.ListExtents;
 import io.homeward.shard.api.ExtentRows;
-import io.homeward.shard.client.ShardRouter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Pages through the extent rows of a shard. */
-final class ExtentPages {
+public final class ExtentPages {
   private static final int PAGE_SIZE = 256;
 
   private ExtentPages() {}
 
-  static CompletableFuture<Void> forEachRow(
+  public static CompletableFuture<Void> forEachRow(
       ShardRouter router, int shardId, ListExtents.Filter filter, Consumer<ExtentRow> consumer) {
     return forEachPage(
         router,
@@ -31,7 +30,7 @@ final class ExtentPages {
   }
 
   /** Passes each page to {@code handler}, and waits for it before the next page. */
-  static CompletableFuture<Void> forEachPage(
+  public static CompletableFuture<Void> forEachPage(
       ShardRouter router,
       int shardId,
       ListExtents.Builder request,
