@@ -14,6 +14,7 @@ import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.ReadIntent;
 import io.homeward.protocol.gateway.DigestRequest;
+import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
@@ -36,6 +37,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReadAndCopyTest {
   private final GatewayFixture fixture = new GatewayFixture(GatewaySettings.DEFAULTS, 1);
   private final byte[] content = fixture.createContent(18_000_000);
+
+  @Test
+  void discardsFirstBytesOnceALaterFragmentOfTheirVersionIsReplaced() {
+    byte[] expected = fixture.putFragmentedObject("key", 2);
+    fixture.index.inlineBytes = expected.clone();
+    assertThat(fixture.getObject("key")).isEqualTo(expected);
+    // A promoted standby stores the second part again, under another secret.
+    fixture.putObject("part", new byte[] {expected[1]});
+    PutObject object = fixture.index.objects.get("key");
+    PutObject part = fixture.index.objects.get("part");
+    fixture.index.objects.put(
+        "key", object.toBuilder().setFragments(1, part.getFragments(0)).build());
+    fixture.index.partSecretsByKey.put(
+        "key",
+        List.of(
+            FakeIndex.createSecretRange(object, 0).toBuilder().setLength(1).build(),
+            FakeIndex.createSecretRange(part, 1)));
+    fixture.index.inlineBytes = new byte[0];
+
+    assertThat(fixture.getObject("key")).isEqualTo(expected);
+    fixture.getObject("key");
+    assertThat(fixture.index.lastLookup.getCachedVersion()).isZero();
+  }
 
   @Test
   void readsRangeAcrossPagesOfFragments() {

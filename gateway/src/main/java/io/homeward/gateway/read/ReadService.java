@@ -67,12 +67,25 @@ public final class ReadService {
 
   private record CacheKey(long bucketId, String key, String versionName, ByteSelection selection) {}
 
-  /** The bytes at the start of a fragment never change (I5), so the fragment validates them. */
-  private record FirstBytes(long version, Fragment firstFragment, byte[] bytes) {
+  /**
+   * The bytes of a fragment never change (I5), so {@code fragments} validate them. The version does
+   * not: a promoted standby gives each part other fragments and another secret when it is copied.
+   */
+  private record FirstBytes(long version, List<Fragment> fragments, byte[] bytes) {
+    /** Keeps as much of {@code bytes} as {@code leadingFragments} cover. */
+    static FirstBytes copyOf(long version, List<Fragment> leadingFragments, ByteBuf bytes) {
+      List<Fragment> fragments =
+          new FragmentCursor(leadingFragments).takeBytes(bytes.readableBytes());
+      int length = Math.toIntExact(FragmentCursor.sumLengths(fragments));
+      return new FirstBytes(
+          version, fragments, ByteBufUtil.getBytes(bytes, bytes.readerIndex(), length));
+    }
+
     boolean belongsTo(LookupResult lookup) {
       return lookup.getInfo().getVersion() == version
-          && lookup.getFragmentsCount() > 0
-          && lookup.getFragments(0).equals(firstFragment);
+          && new FragmentCursor(lookup.getFragmentsList())
+              .takeBytes(bytes.length)
+              .equals(fragments);
     }
   }
 
@@ -271,12 +284,12 @@ public final class ReadService {
       throw Failures.createFragmentListBudgetFull();
     }
     // The callback lives as long as the reader, so it must not retain the whole lookup.
-    Fragment firstFragment =
-        lookup.getFragmentsCount() == 0 ? Fragment.getDefaultInstance() : lookup.getFragments(0);
+    List<Fragment> leadingFragments =
+        firstBytes.isReadable() || lookup.getIsPopular()
+            ? new FragmentCursor(lookup.getFragmentsList()).takeBytes(MAX_INLINE_SOURCE_BYTES)
+            : List.of();
     Consumer<ByteBuf> keepBytes =
-        bytes ->
-            cache.put(
-                cacheKey, new FirstBytes(version, firstFragment, ByteBufUtil.getBytes(bytes)));
+        bytes -> cache.put(cacheKey, FirstBytes.copyOf(version, leadingFragments, bytes));
     if (firstBytes.isReadable()) {
       keepBytes.accept(firstBytes);
       if (lookup.getIsPopular()) {
@@ -284,6 +297,9 @@ public final class ReadService {
       }
     } else if (cached != null && cached.belongsTo(lookup)) {
       firstBytes = Unpooled.wrappedBuffer(cached.bytes());
+    } else if (cached != null) {
+      // Its version would keep the index from attaching the present bytes.
+      cache.invalidate(cacheKey);
     }
     var reader =
         new VersionReader(
