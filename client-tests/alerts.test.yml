@@ -60,6 +60,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a, resource: index_disk}
             exp_annotations: {summary: The index_disk of a is much slower than on its peers.}
+  - name: A lasting disagreement of the clocks pages once
+    interval: 1m
+    input_series:
+      - {series: 'homeward_clock_expiry_suspended{instance="a"}', values: 0 1x5}
+      - {series: 'homeward_clock_expiry_suspended{instance="b"}', values: 0 1x5}
+    alert_rule_test:
+      - {alertname: HomewardClocksDisagree, eval_time: 1m, exp_alerts: []}
+      - alertname: HomewardClocksDisagree
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The nodes' clocks disagree or have jumped, so nothing expires; homeward status names them."}
   - name: Dropped lines of the access log are reported for a while
     interval: 1m
     input_series:

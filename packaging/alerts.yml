@@ -131,6 +131,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The {{ $labels.resource }} of {{ $labels.instance }} is much slower than on its peers."}
+      - alert: HomewardClocksDisagree
+        expr: max(homeward_clock_expiry_suspended) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The nodes' clocks disagree or have jumped, so nothing expires; homeward status names them."}
       - alert: HomewardAccessLogIncomplete
         expr: increase(homeward_s3_access_log_dropped_lines_total[15m]) > 0
         labels: {severity: ticket}

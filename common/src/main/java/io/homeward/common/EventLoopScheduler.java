@@ -2,6 +2,7 @@ package io.homeward.common;
 
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -19,6 +20,11 @@ public record EventLoopScheduler(EventLoop eventLoop, WallClock wallClock) imple
   @Override
   public long getEpochMillis() {
     return wallClock.getEpochMillis();
+  }
+
+  @Override
+  public OptionalLong findAgreedEpochMillis() {
+    return wallClock.findAgreedMillis();
   }
 
   @Override

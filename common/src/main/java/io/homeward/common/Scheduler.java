@@ -1,6 +1,7 @@
 package io.homeward.common;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 
 /**
@@ -14,9 +15,17 @@ public interface Scheduler extends Executor {
   /** Returns the wall clock, for timestamps that users see. Safety never depends on it. */
   long getEpochMillis();
 
-  /** Returns whether {@link #getEpochMillis} may stamp or expire stored data. */
+  /** Returns whether {@link #getEpochMillis} may stamp stored data. */
   default boolean isWallClockConfirmed() {
     return true;
+  }
+
+  /**
+   * Returns a time that every known wall clock has passed, which is the only time by which data may
+   * be deleted. It is empty while the clocks disagree or have jumped.
+   */
+  default OptionalLong findAgreedEpochMillis() {
+    return OptionalLong.of(getEpochMillis());
   }
 
   /** Returns whether the caller runs on this scheduler's thread. */

@@ -1,6 +1,7 @@
 package io.homeward.common;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -46,6 +47,11 @@ public final class SerialScheduler implements Scheduler, AutoCloseable {
   @Override
   public long getEpochMillis() {
     return timerScheduler.getEpochMillis();
+  }
+
+  @Override
+  public OptionalLong findAgreedEpochMillis() {
+    return timerScheduler.findAgreedEpochMillis();
   }
 
   @Override

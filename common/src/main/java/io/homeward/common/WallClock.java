@@ -1,6 +1,7 @@
 package io.homeward.common;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ public final class WallClock {
   private volatile @Nullable Long referenceOffsetMillis;
 
   private volatile boolean isReferenceRequired;
+
+  /** The agreed time minus the monotonic time, or null while the clocks disagree. */
+  private volatile @Nullable Long agreedOffsetMillis;
 
   public WallClock(LongSupplier systemMillis, LongSupplier monotonicNanos) {
     this.systemMillis = systemMillis;
@@ -58,6 +62,22 @@ public final class WallClock {
 
   public void setReference(long epochMillis) {
     referenceOffsetMillis = epochMillis - getMonotonicMillis();
+  }
+
+  /** See {@link Scheduler#findAgreedEpochMillis}. */
+  public OptionalLong findAgreedMillis() {
+    if (!isReferenceRequired) {
+      return OptionalLong.of(getEpochMillis());
+    }
+    Long offsetMillis = agreedOffsetMillis;
+    return offsetMillis == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.min(getEpochMillis(), getMonotonicMillis() + offsetMillis));
+  }
+
+  public void setAgreedMillis(OptionalLong epochMillis) {
+    agreedOffsetMillis =
+        epochMillis.isPresent() ? epochMillis.getAsLong() - getMonotonicMillis() : null;
   }
 
   private long getMonotonicMillis() {

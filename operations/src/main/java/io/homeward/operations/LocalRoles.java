@@ -18,4 +18,5 @@ public record LocalRoles(
     Predicate<String> isReadyForReads,
     LossDetector lossDetector,
     Supplier<CompletableFuture<MasterKeyState>> masterKeys,
-    Runnable clearMemoryCaches) {}
+    Runnable clearMemoryCaches,
+    Supplier<String> clockFault) {}

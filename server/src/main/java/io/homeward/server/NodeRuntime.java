@@ -5,6 +5,7 @@ import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.ClusterServices;
 import io.homeward.cluster.NodeEnvironment;
 import io.homeward.cluster.access.MapAuthorizer;
+import io.homeward.cluster.health.ClockAgreement;
 import io.homeward.cluster.health.ClockSynchronizer;
 import io.homeward.cluster.health.SlownessDetector;
 import io.homeward.cluster.map.FileMapStore;
@@ -80,6 +81,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final NodeConfig config;
   private final Consumer<Throwable> onFatalError;
   private final WallClock wallClock;
+  private Supplier<String> describeClockFault = () -> "";
   private final ShutdownSequence shutdown = new ShutdownSequence();
   private volatile boolean isStopping;
 
@@ -145,8 +147,8 @@ public final class NodeRuntime implements AutoCloseable {
                     .orElseGet(
                         () ->
                             CompletableFuture.completedFuture(MasterKeyState.getDefaultInstance())),
-            () ->
-                sharedReadState.clearCaches(services.getControlLoop().scheduler().getNanoTime())));
+            () -> sharedReadState.clearCaches(services.getControlLoop().scheduler().getNanoTime()),
+            describeClockFault));
     LOG.info(
         "Started node {} in region {} with roles {}",
         config.node().name(),
@@ -279,6 +281,10 @@ public final class NodeRuntime implements AutoCloseable {
               config.toMapEntry(), mapCopy::getSnapshot, wallClock, controlClient);
       shutdown.add("clock survey", (AutoCloseable) survey.start(rpc)::cancel);
     }
+    var agreement =
+        new ClockAgreement(config.toMapEntry(), mapCopy::getSnapshot, wallClock, controlClient);
+    shutdown.add("clock agreement", (AutoCloseable) agreement.start(rpc, meters)::cancel);
+    describeClockFault = agreement::describeFault;
     GroupHost groupHost =
         config.hasRole(NodeRole.INDEX)
             ? shutdown.add(

@@ -1,6 +1,5 @@
 package io.homeward.simulation;
 
-import io.homeward.objectapi.RequestDeadline;
 import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.LifecycleRule;
@@ -124,7 +123,7 @@ final class ExpiryWorkload {
             client
                 .getStore()
                 .changeBucketSettings(
-                    client.bucket(), change, new RequestDeadline(client.process().scheduler()))
+                    client.bucket(), change, CheckedClient.createCaller(client.process()))
                 .thenRun(() -> cluster.invariants.expiries.recordAcknowledgement(startVersion)));
   }
 }

@@ -4,6 +4,7 @@ import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -111,6 +112,16 @@ public final class SimulatedScheduler implements Scheduler {
   }
 
   @Override
+  public OptionalLong findAgreedEpochMillis() {
+    return timeline.doClocksAgree ? OptionalLong.of(getEpochMillis()) : OptionalLong.empty();
+  }
+
+  /** Applies to all processes of the timeline. */
+  public void setClocksAgree(boolean doClocksAgree) {
+    timeline.doClocksAgree = doClocksAgree;
+  }
+
+  @Override
   public boolean isCurrentThread() {
     return true;
   }
@@ -141,6 +152,8 @@ public final class SimulatedScheduler implements Scheduler {
   }
 
   private static final class Timeline {
+    boolean doClocksAgree = true;
+
     /** Most delayed tasks are cancelled timeouts. */
     private static final int MIN_PURGE_SIZE = 8192;
 

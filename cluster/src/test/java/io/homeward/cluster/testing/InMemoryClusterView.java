@@ -7,6 +7,7 @@ import io.homeward.cluster.view.Listeners;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.ClusterMap;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -17,6 +18,7 @@ public final class InMemoryClusterView implements ClusterView {
   private final Listeners<ClusterSnapshot> listeners = new Listeners<>();
   private volatile ClusterSnapshot snapshot;
   private volatile boolean isMapAvailable = true;
+  private volatile boolean isConfirmed;
   private final Queue<Consumer<ClusterMap.Builder>> unseenChanges = new ConcurrentLinkedQueue<>();
 
   public InMemoryClusterView(ClusterMap map) {
@@ -33,6 +35,15 @@ public final class InMemoryClusterView implements ClusterView {
 
   public void setMapAvailable(boolean isAvailable) {
     isMapAvailable = isAvailable;
+  }
+
+  public void setConfirmed(boolean isConfirmed) {
+    this.isConfirmed = isConfirmed;
+  }
+
+  @Override
+  public boolean isConfirmedWithin(Duration age) {
+    return isConfirmed;
   }
 
   /** Like {@link #update}, for a committed change that this copy lacks until its next refresh. */

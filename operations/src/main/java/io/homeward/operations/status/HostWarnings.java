@@ -1,5 +1,6 @@
 package io.homeward.operations.status;
 
+import io.homeward.protocol.operations.NodeStateResponse;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,6 +10,14 @@ final class HostWarnings {
 
   static List<String> listWarnings(NodeReports reports) {
     List<String> warnings = new ArrayList<>(listBbrWarnings(reports));
+    reports.states().values().stream()
+        .map(NodeStateResponse::getClockFault)
+        .filter(fault -> !fault.isEmpty())
+        .findFirst()
+        .map(
+            "Lifecycle rules and the expiry of uploads and events wait, because %s. Check the time service."
+                ::formatted)
+        .ifPresent(warnings::add);
     reports
         .states()
         .forEach(

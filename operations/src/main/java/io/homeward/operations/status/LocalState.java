@@ -82,6 +82,9 @@ public final class LocalState {
           .ifPresent(time -> state.putRoundTripMicrosByRegion(region, MICROSECONDS.convert(time)));
     }
     addLinks(state);
+    if (snapshot.featureVersion() >= FeatureVersion.V5) {
+      state.setClockFault(roles.clockFault().get());
+    }
     state.setIsBbrRefused(isGaugePositive(RpcNode.BBR_GAUGE_NAME));
     state.setIsInventoryPending(isGaugePositive(InventoryReconciler.UNCHECKED_GAUGE_NAME));
     for (Gauge gauge : meters.find(RelocationWorker.COPIED_GAUGE_NAME).gauges()) {

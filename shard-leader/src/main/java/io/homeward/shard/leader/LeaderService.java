@@ -43,6 +43,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -79,7 +80,8 @@ final class LeaderService implements AutoCloseable {
       ShardLoop loop,
       ReplicatedGroup<Command, CommandResult> group,
       NewKeyMarker newKeys,
-      IndexSettings settings) {
+      IndexSettings settings,
+      LongPredicate mayServeBucket) {
     this.loop = loop;
     this.group = group;
     this.newKeys = newKeys;
@@ -103,7 +105,7 @@ final class LeaderService implements AutoCloseable {
     standbySweep = StandbySweep.start(homeRegion, loop.router(), group);
     standbyRepair = StandbyRepair.start(homeRegion, loop, group);
     checkpointLogger = CheckpointLogger.start(shard, loop.router(), group);
-    expiryTask = ExpiryTask.start(homeRegion, loop, group, recovery::isRunning);
+    expiryTask = ExpiryTask.start(homeRegion, loop, group, recovery::isRunning, mayServeBucket);
     getRegionShards().forEach(target -> releases.scheduleDelivery(target.getId()));
   }
 

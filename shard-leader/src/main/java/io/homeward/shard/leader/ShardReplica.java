@@ -153,8 +153,7 @@ final class ShardReplica {
         request.hasQuery()
             ? request.getQuery().getBucketId()
             : request.getCommand().getWrite().getBucketId();
-    if (stateMachine.needsLease(bucketId)
-        && !BucketLease.isHeld(loop.router().getClusterView(), bucketId)) {
+    if (!mayServeBucket(bucketId)) {
       // The caller sends the request again until its deadline.
       return CompletableFuture.completedFuture(
           Envelope.of(ShardResponse.newBuilder().setLeader(describeLeader()).build()));
@@ -167,12 +166,18 @@ final class ShardReplica {
                     response.message().setLeader(describeLeader()).build(), response.payload()));
   }
 
+  private boolean mayServeBucket(long bucketId) {
+    return !stateMachine.needsLease(bucketId)
+        || BucketLease.isHeld(loop.router().getClusterView(), bucketId);
+  }
+
   private void handleLeadership(Leadership leadership) {
     if (!leadership.isLeader() || leadership.term() != leaderServiceTerm) {
       stopLeaderService();
     }
     if (leadership.isLeader() && leaderService == null) {
-      leaderService = new LeaderService(shard, loop, group, newKeys, settings);
+      leaderService =
+          new LeaderService(shard, loop, group, newKeys, settings, this::mayServeBucket);
       leaderServiceTerm = leadership.term();
     }
     if (leadership.isLeader()) {

@@ -53,6 +53,19 @@ class MultipartTest {
           .getUploadId();
 
   @Test
+  void uploadExpiresOnlyWhileTheClocksAgree() {
+    putPart(1, 10);
+    scheduler.setClocksAgree(false);
+    scheduler.runFor(SimulatedIndex.MULTIPART_EXPIRY.plusMinutes(2));
+    assertThat(client.awaitReleasedBytes()).isZero();
+
+    scheduler.setClocksAgree(true);
+    scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(client.awaitReleasedBytes()).isEqualTo(10);
+  }
+
+  @Test
   void completionKeepsNamedPartsAndReleasesTheRest() {
     putPart(1, 7);
     putPart(1, PART_SIZE);

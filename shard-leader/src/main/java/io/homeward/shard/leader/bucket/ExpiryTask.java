@@ -24,9 +24,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /**
  * Applies the buckets' lifecycle rules to a leader's shard, once a day and after each change of the
@@ -62,6 +64,7 @@ public final class ExpiryTask {
   private final Scheduler scheduler;
   private final ReplicatedGroup<Command, CommandResult> group;
   private final BooleanSupplier isRecovering;
+  private final LongPredicate mayServeBucket;
   private final Counter expiredCounter;
 
   /** The buckets that have rules, as of {@link #mapVersion} and {@link #dayNumber}. */
@@ -75,10 +78,12 @@ public final class ExpiryTask {
       String homeRegion,
       ShardLoop loop,
       ReplicatedGroup<Command, CommandResult> group,
-      BooleanSupplier isRecovering) {
+      BooleanSupplier isRecovering,
+      LongPredicate mayServeBucket) {
     this.homeRegion = homeRegion;
     this.group = group;
     this.isRecovering = isRecovering;
+    this.mayServeBucket = mayServeBucket;
     scheduler = loop.router().getScheduler();
     expiredCounter =
         Counter.builder("homeward.lifecycle.expirations")
@@ -87,21 +92,32 @@ public final class ExpiryTask {
             .register(loop.catalogEnvironment().registry());
   }
 
-  /** {@code isRecovering} tells whether the shard may lack settings that it lost in a resume. */
+  /**
+   * Runs until it is cancelled.
+   *
+   * @param isRecovering whether the shard may lack settings that it lost in a resume
+   * @param mayServeBucket false for a bucket that another home may have taken over, with other
+   *     rules
+   */
   public static Cancellable start(
       String homeRegion,
       ShardLoop loop,
       ReplicatedGroup<Command, CommandResult> group,
-      BooleanSupplier isRecovering) {
+      BooleanSupplier isRecovering,
+      LongPredicate mayServeBucket) {
     return new MapDrivenTask(
         loop.router(),
         Duration.ZERO,
-        new ExpiryTask(homeRegion, loop, group, isRecovering)::runStep);
+        new ExpiryTask(homeRegion, loop, group, isRecovering, mayServeBucket)::runStep);
   }
 
   /** Returns whether any bucket has rules. */
   private CompletableFuture<Boolean> runStep(ClusterSnapshot snapshot) {
-    long nowMillis = scheduler.getEpochMillis();
+    OptionalLong agreedMillis = scheduler.findAgreedEpochMillis();
+    if (agreedMillis.isEmpty()) {
+      return Futures.sleep(scheduler, POLL_INTERVAL).thenApply(_ -> true);
+    }
+    long nowMillis = agreedMillis.getAsLong();
     long dayMillis = LifecycleRules.getDayMillis(snapshot);
     queueScans(snapshot, nowMillis / dayMillis);
     if (reasonsByBucketId.isEmpty()) {
@@ -174,6 +190,9 @@ public final class ExpiryTask {
 
   /** Returns false if the shard has refused the page, which is then scanned again. */
   private CompletableFuture<Boolean> logPage(Scan scan, ExpireObjects page) {
+    if (!mayServeBucket.test(page.getBucketId())) {
+      return completedFuture(false);
+    }
     if (page.getExpiriesCount() == 0
         && !page.getProgress().getCursor().isEmpty()
         && ++scan.unloggedPageCount < MAX_UNLOGGED_PAGE_COUNT) {

@@ -168,11 +168,8 @@ final class SubscriptionMaintenance implements Cancellable {
 
   /** A row has the name of its key, which must not outlast the erase deadline. */
   private CompletableFuture<?> detachOverdue(List<Subscription> subscriptions) {
-    if (!scheduler.isWallClockConfirmed()) {
-      return completedFuture(null);
-    }
     long oldestMillis =
-        scheduler.getEpochMillis()
+        scheduler.findAgreedEpochMillis().orElse(0)
             - loop.catalogEnvironment().settings().eraseDeadline().toMillis() / 2;
     return Futures.collectAll(
         subscriptions.stream()

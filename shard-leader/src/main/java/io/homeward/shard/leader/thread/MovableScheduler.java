@@ -4,6 +4,7 @@ import io.homeward.common.Cancellable;
 import io.homeward.common.MemoryExhaustion;
 import io.homeward.common.Scheduler;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -61,6 +62,11 @@ final class MovableScheduler implements Scheduler {
   @Override
   public long getEpochMillis() {
     return loop.getEpochMillis();
+  }
+
+  @Override
+  public OptionalLong findAgreedEpochMillis() {
+    return loop.findAgreedEpochMillis();
   }
 
   @Override

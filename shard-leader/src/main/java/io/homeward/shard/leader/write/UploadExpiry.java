@@ -135,7 +135,7 @@ public final class UploadExpiry implements Cancellable {
 
   private CompletableFuture<List<CommandResult>> expireUploads(
       List<UploadRow> page, ClusterSnapshot snapshot, boolean isErasing) {
-    long oldestMillis = scheduler.getEpochMillis() - getExpiry().toMillis();
+    long oldestMillis = scheduler.findAgreedEpochMillis().orElse(0) - getExpiry().toMillis();
     // The record of a completion has the key's name, which must not outlast the erase deadline.
     long oldestCompletionMillis =
         snapshot

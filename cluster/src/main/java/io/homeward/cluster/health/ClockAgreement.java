@@ -1,0 +1,211 @@
+package io.homeward.cluster.health;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.Empty;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Scheduler;
+import io.homeward.common.WallClock;
+import io.homeward.protocol.cluster.ClockReading;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Role;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.RpcServer;
+import io.homeward.rpc.TrafficClass;
+import io.homeward.rpc.auth.Callers;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sets the time by which an index node may delete data: that of the slowest clock among its
+ * region's index nodes and some nodes of every region. While those differ by more than {@link
+ * #MAX_SPREAD}, there is no such time. A jump of the region's time is trusted only once as much
+ * time has elapsed, because it is wrong itself, or the dates from before it are. Runs on the
+ * client's scheduler.
+ */
+public final class ClockAgreement {
+  /** S3 refuses a signature from a clock that is further off. */
+  private static final Duration MAX_SPREAD = Duration.ofMinutes(15);
+
+  private static final Logger LOG = LoggerFactory.getLogger(ClockAgreement.class);
+  private static final RpcMethod<Empty, ClockReading> READ_CLOCK =
+      new RpcMethod<>(
+          238, "cluster.readClock", Callers.INDEX_NODES, Empty.parser(), ClockReading.parser());
+  private static final Duration PERIOD = Duration.ofSeconds(2);
+  private static final CallOptions OPTIONS = new CallOptions(TrafficClass.CONTROL, PERIOD);
+
+  /** How long a starting node waits for the clocks that do not answer. */
+  private static final Duration FIRST_READING_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Besides the region's own index nodes. */
+  private static final int MAX_PEER_COUNT_PER_REGION = 5;
+
+  private record Sample(ClockReading reading, long receivedMillis) {}
+
+  private record NodeTime(String nodeName, long epochMillis) {}
+
+  private final Node self;
+  private final Supplier<ClusterSnapshot> snapshots;
+  private final WallClock clock;
+  private final RpcClient client;
+  private final Scheduler scheduler;
+  private final long startMillis;
+
+  /** A silent node's sample stays, so a fault cannot leave only the wrong clocks to agree. */
+  private final Map<Integer, Sample> samplesByNodeId = new HashMap<>();
+
+  /** Follows the corrected clock, but at no more than twice the monotonic clock's rate. */
+  private long trustedMillis = Long.MAX_VALUE / 2;
+
+  private long trustedAtMillis;
+  private long untrustedJumpMillis;
+  private volatile String fault = "";
+
+  public ClockAgreement(
+      Node self, Supplier<ClusterSnapshot> snapshots, WallClock clock, RpcClient client) {
+    this.self = self;
+    this.snapshots = snapshots;
+    this.clock = clock;
+    this.client = client;
+    scheduler = client.getScheduler();
+    startMillis = getMonotonicMillis();
+  }
+
+  /** A node without the index role only answers. */
+  public Cancellable start(RpcServer server, MeterRegistry meters) {
+    server.register(READ_CLOCK, scheduler, (_, _) -> completedFuture(readClock()));
+    if (!self.getRolesList().contains(Role.ROLE_INDEX)) {
+      return () -> {};
+    }
+    Gauge.builder("homeward.clock.expiry.suspended", () -> fault.isEmpty() ? 0 : 1)
+        .description(
+            "1 while nothing is deleted by time, because the clocks disagree or have jumped")
+        .register(meters);
+    scheduler.execute(this::surveyClocks);
+    return scheduler.scheduleRepeatedly(PERIOD, this::surveyClocks);
+  }
+
+  /** Returns why the clocks allow no deletion, or an empty string. Any thread may call. */
+  public String describeFault() {
+    return fault;
+  }
+
+  private ClockReading readClock() {
+    return ClockReading.newBuilder()
+        .setSystemMillis(clock.getSystemMillis())
+        .setUntrustedJumpMillis(untrustedJumpMillis)
+        .build();
+  }
+
+  private void surveyClocks() {
+    List<Node> peers = listPeers(snapshots.get());
+    samplesByNodeId.keySet().retainAll(peers.stream().map(Node::getId).toList());
+    for (Node peer : peers) {
+      client
+          .call(peer.getId(), READ_CLOCK, Empty.getDefaultInstance(), OPTIONS)
+          .thenAccept(
+              reading ->
+                  samplesByNodeId.put(peer.getId(), new Sample(reading, getMonotonicMillis())));
+    }
+    if (clock.isConfirmed()) {
+      followJump();
+      compareClocks(peers);
+    }
+  }
+
+  private List<Node> listPeers(ClusterSnapshot snapshot) {
+    if (snapshot.featureVersion() < FeatureVersion.V5) {
+      return List.of();
+    }
+    Map<String, Integer> countsByRegion = new HashMap<>();
+    List<Node> peers = new ArrayList<>();
+    for (Node node : snapshot.getNodes()) {
+      boolean isPeer =
+          (node.getRegion().equals(self.getRegion())
+                  && node.getRolesList().contains(Role.ROLE_INDEX))
+              || countsByRegion.merge(node.getRegion(), 1, Integer::sum)
+                  <= MAX_PEER_COUNT_PER_REGION;
+      if (isPeer && node.getId() != self.getId()) {
+        peers.add(node);
+      }
+    }
+    return peers;
+  }
+
+  private void followJump() {
+    long nowMillis = getMonotonicMillis();
+    long correctedMillis = clock.getEpochMillis();
+    trustedMillis = Math.min(correctedMillis, trustedMillis + 2 * (nowMillis - trustedAtMillis));
+    trustedAtMillis = nowMillis;
+    untrustedJumpMillis = correctedMillis - trustedMillis;
+  }
+
+  private void compareClocks(List<Node> peers) {
+    long nowMillis = getMonotonicMillis();
+    List<NodeTime> times = new ArrayList<>();
+    times.add(new NodeTime(self.getName(), clock.getSystemMillis()));
+    // A node that restarted after a jump has not seen it.
+    long jumpMillis = untrustedJumpMillis;
+    for (Node peer : peers) {
+      Sample sample = samplesByNodeId.get(peer.getId());
+      if (sample != null) {
+        long ageMillis = nowMillis - sample.receivedMillis();
+        times.add(new NodeTime(peer.getName(), sample.reading().getSystemMillis() + ageMillis));
+        if (peer.getRegion().equals(self.getRegion())) {
+          jumpMillis = Math.max(jumpMillis, sample.reading().getUntrustedJumpMillis() - ageMillis);
+        }
+      }
+    }
+    NodeTime slowest = Collections.min(times, comparingLong(NodeTime::epochMillis));
+    NodeTime fastest = Collections.max(times, comparingLong(NodeTime::epochMillis));
+    setFault(findFault(slowest, fastest, jumpMillis));
+    boolean awaitsReadings =
+        times.size() <= peers.size() && nowMillis - startMillis < FIRST_READING_TIMEOUT.toMillis();
+    clock.setAgreedMillis(
+        fault.isEmpty() && !awaitsReadings
+            ? OptionalLong.of(Math.min(slowest.epochMillis(), clock.getEpochMillis() - jumpMillis))
+            : OptionalLong.empty());
+  }
+
+  private String findFault(NodeTime slowest, NodeTime fastest, long jumpMillis) {
+    Duration spread = Duration.ofMillis(fastest.epochMillis() - slowest.epochMillis());
+    if (spread.compareTo(MAX_SPREAD) > 0) {
+      return "the clock of %s is %d minutes ahead of that of %s"
+          .formatted(fastest.nodeName(), spread.toMinutes(), slowest.nodeName());
+    }
+    return jumpMillis > MAX_SPREAD.toMillis()
+        ? "the clocks of region %s have jumped ahead, which is trusted after another %d minutes"
+            .formatted(
+                self.getRegion(), Duration.ofMillis(jumpMillis).minus(MAX_SPREAD).toMinutes())
+        : "";
+  }
+
+  private void setFault(String newFault) {
+    if (fault.isEmpty() && !newFault.isEmpty()) {
+      LOG.warn("Nothing is deleted by time, because {}", newFault);
+    } else if (!fault.isEmpty() && newFault.isEmpty()) {
+      LOG.info("The clocks agree again, so deletions by time resume");
+    }
+    fault = newFault;
+  }
+
+  private long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime());
+  }
+}

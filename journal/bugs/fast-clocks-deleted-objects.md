@@ -1,0 +1,34 @@
+# Three fast clocks deleted new objects and uploads
+
+Found by an independent test, by a model that wrote none of the code.
+
+**How it showed.** Three of five index nodes ran 8 days ahead for a minute. A rule of 5 days deleted 20 of 20 new
+objects, 20 of 20 unfinished uploads went too, and `status` had no warning.
+
+**Cause.** Lifecycle rules, the expiry of uploads and the age limit of events trusted the median of the
+home's clocks.
+
+**Fix.** They use `Scheduler.findAgreedEpochMillis`, which `ClockAgreement` sets from the clocks of the home's index nodes
+and of five more nodes per region:
+
+- It is the slowest of them, so any number of fast clocks delete nothing early while one is right.
+- It is absent while they differ by over 15 minutes. `status` names the two extremes, and
+  `HomewardClocksDisagree` pages.
+- A silent node's last reading stays, and a starting node waits up to 10 s for every reading.
+- It follows the home's corrected clock at no more than twice the monotonic rate. After a jump ahead,
+  either the new time is wrong, or the dates from before it are too early. Nodes report such a jump to their
+  peers, since one that restarted has not seen it.
+
+A wider median was rejected: one bad time server can hold any majority. So was a clock that never jumps, since a
+home that starts with the wrong time would then keep it.
+
+**Limits.** If every surveyed clock is wrong from the start of every index node, nothing can tell. Dates are still
+those of the median, so an object that slow clocks have dated expires by that date, at the earliest once the
+wait after their correction has ended. A rotated key's expiry and grace periods still follow the median; they
+cause errors, not deletions.
+
+**Cost.** One slow clock delays all expiries. Each index node makes one call per surveyed node every 2 s. It needs feature
+version 5.
+
+**Tests.** `ClockAgreementTest`, `ExpiryGuardsTest.expiresOnlyWhileTheClocksAgree`, and
+`uploadExpiresOnlyWhileTheClocksAgree`.
