@@ -71,6 +71,11 @@ public final class HomewardCommand {
         .setCaseInsensitiveEnumValuesAllowed(true)
         // An object key may begin with "@".
         .setExpandAtFiles(false)
+        .setExecutionStrategy(
+            parsed -> {
+              ArgumentChecks.checkArguments(parsed);
+              return new CommandLine.RunLast().execute(parsed);
+            })
         .setExecutionExceptionHandler(
             (failure, command, _) -> {
               command

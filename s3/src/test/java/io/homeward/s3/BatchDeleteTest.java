@@ -16,6 +16,30 @@ class BatchDeleteTest {
   @RegisterExtension final TestServer server = new TestServer();
 
   @ParameterizedTest
+  @ValueSource(strings = {"<VersionId/>", "<VersionId> </VersionId>"})
+  void refusesEmptyVersionId(String element) {
+    server.createRequest("PUT", "/clips/a").setBody("clip").send().assertStatus(200);
+
+    assertThat(deleteObjects("<Object><Key>a</Key>" + element + "</Object>").getText())
+        .contains("<Code>InvalidArgument", "versionId must not be empty");
+    server.createRequest("HEAD", "/clips/a").send().assertStatus(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<Object VersionId='null'><Key>a</Key></Object>",
+        "<Object><Key VersionId='null'>a</Key></Object>",
+        "<Object><Key>a</Key>v0123456789abcdef</Object>"
+      })
+  void refusesMisplacedVersionId(String element) {
+    server.createRequest("PUT", "/clips/a").setBody("clip").send().assertStatus(200);
+
+    deleteObjects(element).assertError(400, "MalformedXML");
+    server.createRequest("HEAD", "/clips/a").send().assertStatus(200);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "UNAVAILABLE, 503, ServiceUnavailable",
     "SLOW_DOWN, 503, SlowDown",

@@ -20,6 +20,13 @@ class LifecycleDocumentTest {
     server.store.hasFeatureVersion4 = true;
   }
 
+  @Test
+  void acceptsNamespaceDeclarations() {
+    String filter = "<Filter xmlns='urn:s3' xmlns:xsi='urn:schema' xsi:type='Filter'/>";
+
+    startPut(formatRule("r", filter, EXPIRATION)).send().assertStatus(200);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "<Prefix></Prefix>, " + EXPIRATION,
@@ -47,6 +54,11 @@ class LifecycleDocumentTest {
   @CsvSource({
     "'', " + EXPIRATION + ", MalformedXML",
     "<Filter>raw/</Filter>, " + EXPIRATION + ", MalformedXML",
+    "<Filter><And/></Filter>, " + EXPIRATION + ", MalformedXML",
+    "<Filter><And>raw/</And></Filter>, " + EXPIRATION + ", MalformedXML",
+    "<Filter Prefix=\"raw/\"/>, " + EXPIRATION + ", MalformedXML",
+    "<Filter><Prefix value=\"raw/\"/></Filter>, " + EXPIRATION + ", MalformedXML",
+    "raw/<Filter/>, " + EXPIRATION + ", MalformedXML",
     "<Filter><Suffix>.mp4</Suffix></Filter>, " + EXPIRATION + ", MalformedXML",
     "<Filter><Prefix>a</Prefix>" + TAG + "</Filter>, " + EXPIRATION + ", MalformedXML",
     "<Filter/><Prefix>a</Prefix>, " + EXPIRATION + ", MalformedXML",

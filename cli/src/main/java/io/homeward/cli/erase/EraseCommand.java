@@ -76,7 +76,6 @@ public final class EraseCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     checkArgument(prefix == null || bucket != null, "--prefix needs --bucket");
-    checkArgument(!"".equals(prefix), "--prefix is empty; omit it to delete the whole bucket");
     AdminTarget target = clusterOptions.resolveTarget();
     Deletion deletion =
         bucket == null ? null : deleteObjects(target, GatewayOptions.parseBucketName(bucket));

@@ -31,13 +31,13 @@ public final class TagFormat {
   /** Parses the body of PutObjectTagging or PutBucketTagging, or a form's field. */
   public static List<Tag> parseDocument(String document, int maxCount) {
     XmlElement root = XmlElement.parse(document, "Tagging");
-    root.checkChildNames(Set.of("TagSet"));
+    root.checkContent(Set.of("TagSet"));
     return parseTagSet(root.getChild("TagSet"), maxCount);
   }
 
   /** Parses an element that holds only Tag elements. */
   public static List<Tag> parseTagSet(XmlElement tagSet, int maxCount) {
-    tagSet.checkChildNames(Set.of("Tag"));
+    tagSet.checkContent(Set.of("Tag"));
     return parseChildren(tagSet, maxCount);
   }
 
@@ -62,7 +62,7 @@ public final class TagFormat {
   }
 
   private static Tag parseElement(XmlElement element) {
-    element.checkChildNames(Set.of("Key", "Value"));
+    element.checkContent(Set.of("Key", "Value"));
     return createTag(element.getChildText("Key"), element.getChildText("Value"));
   }
 

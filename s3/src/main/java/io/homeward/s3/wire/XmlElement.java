@@ -6,13 +6,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
+import javax.xml.XMLConstants;
+import javax.xml.namespace.QName;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 
-/** An element of a request document. Attributes and namespaces are ignored. */
-public record XmlElement(String name, String text, List<XmlElement> children) {
+/**
+ * An element of a request document. Namespaces are ignored.
+ *
+ * @param attributeNames without those that XML itself or XML Schema defines
+ */
+public record XmlElement(
+    String name, String text, List<XmlElement> children, List<String> attributeNames) {
+  private static final Set<String> RESERVED_PREFIXES = Set.of("xml", "xmlns", "xsi");
+
   /** Parses a document without a DTD whose root is {@code rootName}. */
   public static XmlElement parse(String document, String rootName) {
     XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
@@ -89,6 +99,26 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
                 });
   }
 
+  /**
+   * Refuses other children, text between them, and attributes here or in a child. Ignoring any of
+   * those could widen what the request deletes or grants.
+   */
+  public void checkContent(Set<String> supportedNames) {
+    checkChildNames(supportedNames);
+    if (!text.isBlank()) {
+      throw S3Error.MALFORMED_XML.createException("The element %s holds elements, not text", name);
+    }
+    checkNoAttributes();
+    children.forEach(XmlElement::checkNoAttributes);
+  }
+
+  private void checkNoAttributes() {
+    if (!attributeNames.isEmpty()) {
+      throw S3Error.MALFORMED_XML.createException(
+          "The attribute %s is not supported in %s", attributeNames.getFirst(), name);
+    }
+  }
+
   /** Refuses children that would otherwise be ignored. */
   public void checkChildNames(Set<String> supportedNames) {
     for (XmlElement child : children) {
@@ -135,6 +165,7 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
       }
       String qualifiedName = reader.getLocalName();
       String name = qualifiedName.substring(qualifiedName.indexOf(':') + 1);
+      List<String> attributeNames = readAttributeNames();
       var text = new StringBuilder();
       List<XmlElement> children = new ArrayList<>();
       while (readEvent() != XMLStreamConstants.END_ELEMENT) {
@@ -144,7 +175,18 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
           text.append(reader.getText());
         }
       }
-      return new XmlElement(name, text.toString(), children);
+      return new XmlElement(name, text.toString(), children, attributeNames);
+    }
+
+    private List<String> readAttributeNames() {
+      return IntStream.range(0, reader.getAttributeCount())
+          .mapToObj(reader::getAttributeName)
+          .filter(
+              name ->
+                  !RESERVED_PREFIXES.contains(name.getPrefix())
+                      && !name.getLocalPart().equals(XMLConstants.XMLNS_ATTRIBUTE))
+          .map(QName::getLocalPart)
+          .toList();
     }
   }
 }

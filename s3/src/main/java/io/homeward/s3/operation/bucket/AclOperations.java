@@ -80,7 +80,7 @@ public final class AclOperations {
   }
 
   private static boolean isOwnerAcl(XmlElement root) {
-    root.checkChildNames(Set.of("Owner", "AccessControlList"));
+    root.checkContent(Set.of("Owner", "AccessControlList"));
     List<XmlElement> grants =
         root.getChildren("AccessControlList").stream()
             .flatMap(list -> list.children().stream())

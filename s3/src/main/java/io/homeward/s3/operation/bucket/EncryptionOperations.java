@@ -64,9 +64,9 @@ public final class EncryptionOperations {
 
   private static BucketEncryption parseDocument(String document) {
     XmlElement root = XmlElement.parse(document, ROOT_NAME);
-    root.checkChildNames(Set.of("Rule"));
+    root.checkContent(Set.of("Rule"));
     XmlElement rule = root.getChild("Rule");
-    rule.checkChildNames(Set.of(DEFAULT_NAME, BUCKET_KEY_NAME, BLOCKED_TYPES_NAME));
+    rule.checkContent(Set.of(DEFAULT_NAME, BUCKET_KEY_NAME, BLOCKED_TYPES_NAME));
     rule.findChild(DEFAULT_NAME).ifPresent(EncryptionOperations::checkDefault);
     BucketEncryption.Builder encryption =
         BucketEncryption.newBuilder()
@@ -79,7 +79,7 @@ public final class EncryptionOperations {
   }
 
   private static void checkDefault(XmlElement element) {
-    element.checkChildNames(Set.of("SSEAlgorithm", "KMSMasterKeyID"));
+    element.checkContent(Set.of("SSEAlgorithm", "KMSMasterKeyID"));
     EncryptionHeaders.checkServerAlgorithm(
         "SSEAlgorithm", element.getChildText("SSEAlgorithm").strip(), S3Error.MALFORMED_XML);
     if (!element.getChildText("KMSMasterKeyID").isBlank()) {
@@ -89,7 +89,7 @@ public final class EncryptionOperations {
 
   /** Returns whether SSE-C is blocked. */
   private static boolean parseBlockedType(XmlElement types) {
-    types.checkChildNames(Set.of("EncryptionType"));
+    types.checkContent(Set.of("EncryptionType"));
     String type = types.getChildText("EncryptionType").strip();
     return switch (type) {
       case "SSE-C" -> true;

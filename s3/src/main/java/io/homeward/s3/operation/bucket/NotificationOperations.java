@@ -72,7 +72,7 @@ public final class NotificationOperations {
             "%s is not supported; name a notification target in a %s", name, RULE_NAME);
       }
     }
-    root.checkChildNames(Set.of(RULE_NAME));
+    root.checkContent(Set.of(RULE_NAME));
     if (root.children().size() > MAX_RULE_COUNT) {
       throw S3Error.INVALID_ARGUMENT.createException(
           "A bucket has at most %d notification rules", MAX_RULE_COUNT);
@@ -87,7 +87,7 @@ public final class NotificationOperations {
   }
 
   private static NotificationRule parseRule(XmlElement element) {
-    element.checkChildNames(Set.of("Id", "Queue", "Event", "Filter"));
+    element.checkContent(Set.of("Id", "Queue", "Event", "Filter"));
     var rule =
         NotificationRule.newBuilder()
             .setId(element.getChildText("Id"))
@@ -109,9 +109,9 @@ public final class NotificationOperations {
             .distinct()
             .toList());
     for (XmlElement filter : element.getChildren("Filter")) {
-      filter.checkChildNames(Set.of("S3Key"));
+      filter.checkContent(Set.of("S3Key"));
       for (XmlElement keyFilter : filter.children()) {
-        keyFilter.checkChildNames(Set.of("FilterRule"));
+        keyFilter.checkContent(Set.of("FilterRule"));
         keyFilter.children().forEach(filterRule -> addFilter(rule, filterRule));
       }
     }
@@ -132,7 +132,7 @@ public final class NotificationOperations {
   }
 
   private static void addFilter(NotificationRule.Builder rule, XmlElement element) {
-    element.checkChildNames(Set.of("Name", "Value"));
+    element.checkContent(Set.of("Name", "Value"));
     String name = element.getChildText("Name").strip();
     String value = element.getChildText("Value");
     if (rule.getFiltersList().stream()

@@ -55,9 +55,9 @@ public final class OwnershipOperations {
 
   private static ObjectOwnership parseControls(String document) {
     XmlElement root = XmlElement.parse(document, ROOT_NAME);
-    root.checkChildNames(Set.of("Rule"));
+    root.checkContent(Set.of("Rule"));
     XmlElement rule = root.getChild("Rule");
-    rule.checkChildNames(Set.of("ObjectOwnership"));
+    rule.checkContent(Set.of("ObjectOwnership"));
     String name = rule.getChildText("ObjectOwnership").strip();
     ObjectOwnership ownership = VALUES_BY_NAME.get(name);
     if (ownership == null) {

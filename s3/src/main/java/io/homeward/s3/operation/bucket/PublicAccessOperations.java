@@ -71,7 +71,7 @@ public final class PublicAccessOperations {
 
   private static PublicAccessBlock parseBlock(String document) {
     XmlElement root = XmlElement.parse(document, ROOT_NAME);
-    root.checkChildNames(Set.of(BLOCK_ACLS, IGNORE_ACLS, BLOCK_POLICY, RESTRICT_BUCKETS));
+    root.checkContent(Set.of(BLOCK_ACLS, IGNORE_ACLS, BLOCK_POLICY, RESTRICT_BUCKETS));
     return PublicAccessBlock.newBuilder()
         .setBlockPublicAcls(root.findChildBoolean(BLOCK_ACLS).orElse(false))
         .setIgnorePublicAcls(root.findChildBoolean(IGNORE_ACLS).orElse(false))

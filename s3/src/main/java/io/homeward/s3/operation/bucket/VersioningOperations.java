@@ -48,7 +48,7 @@ public final class VersioningOperations {
 
   private static VersioningState parseState(String document) {
     XmlElement root = XmlElement.parse(document, ROOT_NAME);
-    root.checkChildNames(Set.of("Status", "MfaDelete"));
+    root.checkContent(Set.of("Status", "MfaDelete"));
     String mfaDelete = root.getChildText("MfaDelete").strip();
     if (mfaDelete.equals("Enabled")) {
       throw S3Error.NOT_IMPLEMENTED.createException(

@@ -38,7 +38,7 @@ final class LifecycleParser {
 
   static List<LifecycleRule> parseRules(String document) {
     XmlElement root = XmlElement.parse(document, "LifecycleConfiguration");
-    root.checkChildNames(Set.of("Rule"));
+    root.checkContent(Set.of("Rule"));
     if (root.children().isEmpty() || root.children().size() > MAX_RULE_COUNT) {
       throw S3Error.MALFORMED_XML.createException(
           "A configuration has 1 to %d rules, not %d", MAX_RULE_COUNT, root.children().size());
@@ -67,7 +67,7 @@ final class LifecycleParser {
             "%s is not supported, because STANDARD is the only storage class", name);
       }
     }
-    element.checkChildNames(Sets.union(ACTION_NAMES, Set.of("ID", "Status", "Filter", "Prefix")));
+    element.checkContent(Sets.union(ACTION_NAMES, Set.of("ID", "Status", "Filter", "Prefix")));
     LifecycleRule.Builder rule = LifecycleRule.newBuilder().setId(element.getChildText("ID"));
     if (rule.getId().length() > MAX_ID_LENGTH) {
       throw S3Error.INVALID_ARGUMENT.createException(
@@ -97,12 +97,13 @@ final class LifecycleParser {
       throw S3Error.MALFORMED_XML.createException(
           "Several conditions of a Filter must be inside And");
     }
+    filter.checkContent(Sets.union(CONDITION_NAMES, Set.of("And")));
     Optional<XmlElement> conjunction = filter.findChild("And");
     XmlElement conditions = conjunction.orElse(filter);
-    conditions.checkChildNames(CONDITION_NAMES);
-    if (!filter.text().isBlank() || !conditions.text().isBlank()) {
+    conditions.checkContent(CONDITION_NAMES);
+    if (conjunction.isPresent() && conditions.children().isEmpty()) {
       throw S3Error.MALFORMED_XML.createException(
-          "A Filter holds elements such as Prefix, not text");
+          "And has no condition; an empty Filter selects all objects");
     }
     parseConditions(
         conditions,
@@ -130,7 +131,7 @@ final class LifecycleParser {
         .findChild("NoncurrentVersionExpiration")
         .ifPresent(
             action -> {
-              action.checkChildNames(Set.of("NoncurrentDays", "NewerNoncurrentVersions"));
+              action.checkContent(Set.of("NoncurrentDays", "NewerNoncurrentVersions"));
               rule.setNoncurrentDays(parseDays(action, "NoncurrentDays"));
               findNumber(action, "NewerNoncurrentVersions", 0, MAX_RETAINED_VERSION_COUNT)
                   .ifPresent(count -> rule.setRetainedVersionCount(count.intValue()));
@@ -139,7 +140,7 @@ final class LifecycleParser {
         .findChild("AbortIncompleteMultipartUpload")
         .ifPresent(
             action -> {
-              action.checkChildNames(Set.of("DaysAfterInitiation"));
+              action.checkContent(Set.of("DaysAfterInitiation"));
               rule.setAbortUploadDays(parseDays(action, "DaysAfterInitiation"));
             });
     if ((rule.getAbortUploadDays() > 0 || rule.getExpiresLoneMarkers())
@@ -150,7 +151,7 @@ final class LifecycleParser {
   }
 
   private static void parseExpiration(XmlElement action, LifecycleRule.Builder rule) {
-    action.checkChildNames(Set.of("Days", "Date", "ExpiredObjectDeleteMarker"));
+    action.checkContent(Set.of("Days", "Date", "ExpiredObjectDeleteMarker"));
     action.findChildBoolean("ExpiredObjectDeleteMarker").ifPresent(rule::setExpiresLoneMarkers);
     boolean hasDays = action.findChild("Days").isPresent();
     boolean hasDate = action.findChild("Date").isPresent();

@@ -158,11 +158,11 @@ public final class MultipartOperations {
 
   private static CompletableFuture<UploadInfo> inheritMetadata(
       RequestContext context, UploadInfo.Builder upload) {
-    String versionName = context.getHeaders().get(Extensions.METADATA_VERSION_ID, "");
-    if (versionName.isEmpty()) {
+    String versionName = context.getHeaders().get(Extensions.METADATA_VERSION_ID);
+    if (versionName == null) {
       return CompletableFuture.completedFuture(upload.build());
     }
-    VersionNames.checkSyntax(versionName);
+    VersionNames.checkExplicitName(versionName);
     return context
         .authorize(Action.ACTION_READ)
         .thenCompose(

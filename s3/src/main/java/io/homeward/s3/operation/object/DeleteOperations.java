@@ -1,5 +1,6 @@
 package io.homeward.s3.operation.object;
 
+import com.google.common.base.Strings;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.Deletion;
@@ -46,14 +47,14 @@ public final class DeleteOperations {
   /** Each key holds about 650 bytes besides its text until the batch is answered. */
   private static final int HEAP_BYTES_PER_KEY = 768;
 
-  private record NamedObject(String key, String versionId, @Nullable String entityTag) {}
+  private record NamedObject(String key, @Nullable String versionId, @Nullable String entityTag) {}
 
   private record Outcome(
       NamedObject object, @Nullable DeletionResult result, @Nullable S3Exception failure) {
     AccessRecord.BatchKey toBatchKey() {
       return new AccessRecord.BatchKey(
           object.key(),
-          result == null ? object.versionId() : result.versionName(),
+          result == null ? Strings.nullToEmpty(object.versionId()) : result.versionName(),
           failure == null ? "" : failure.getError().getCode());
     }
   }
@@ -96,7 +97,7 @@ public final class DeleteOperations {
 
   private static CompletableFuture<S3Response> deleteAll(
       RequestContext context, BucketAccess access, XmlElement root) {
-    root.checkChildNames(Set.of("Object", "Quiet"));
+    root.checkContent(Set.of("Object", "Quiet"));
     List<NamedObject> objects =
         root.getChildren("Object").stream().map(DeleteOperations::parseObject).toList();
     if (objects.isEmpty() || objects.size() > S3Limits.MAX_PAGE_ENTRY_COUNT) {
@@ -161,14 +162,17 @@ public final class DeleteOperations {
   }
 
   private static NamedObject parseObject(XmlElement element) {
-    element.checkChildNames(OBJECT_ELEMENTS);
+    element.checkContent(OBJECT_ELEMENTS);
     return new NamedObject(
         element.getChildText("Key"),
-        getIdentifier(element, "VersionId"),
-        element.getChildren("ETag").isEmpty() ? null : getIdentifier(element, "ETag"));
+        findIdentifier(element, "VersionId"),
+        findIdentifier(element, "ETag"));
   }
 
-  private static String getIdentifier(XmlElement element, String name) {
+  private static @Nullable String findIdentifier(XmlElement element, String name) {
+    if (element.findChild(name).isEmpty()) {
+      return null;
+    }
     String identifier = element.getChildText(name);
     if (identifier.length() > MAX_IDENTIFIER_LENGTH) {
       throw S3Error.MALFORMED_XML.createException(
@@ -188,7 +192,9 @@ public final class DeleteOperations {
     return authorizeDeletion(
         context,
         key,
-        VersionNames.checkSyntax(object.versionId().strip()),
+        object.versionId() == null
+            ? VersionNames.CURRENT
+            : VersionNames.checkExplicitName(object.versionId().strip()),
         WriteCondition.newBuilder().addAllIfMatchEtags(entityTags).build());
   }
 
@@ -221,7 +227,7 @@ public final class DeleteOperations {
       document
           .open(failure == null ? "Deleted" : "Error")
           .add("Key", outcome.object().key())
-          .addIfNotEmpty("VersionId", outcome.object().versionId());
+          .addIfNotEmpty("VersionId", Strings.nullToEmpty(outcome.object().versionId()));
       DeletionResult result = outcome.result();
       if (result != null && result.isDeleteMarker()) {
         document.add("DeleteMarker", true).add("DeleteMarkerVersionId", result.versionName());
