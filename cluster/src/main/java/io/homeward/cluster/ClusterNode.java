@@ -49,7 +49,6 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeReport;
 import io.homeward.protocol.cluster.NodeState;
-import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.cluster.SharedSettings;
 import io.homeward.rpc.RpcClient;
@@ -212,12 +211,18 @@ public final class ClusterNode implements AutoCloseable {
     this.diskUsage = diskUsage;
     var enforcer = new AccessEnforcer(view, updater, shardControl, versionCollector, scheduler);
     var deleter = new BucketDeleter(view, updater, shardControl);
-    var accessKeys = new AccessKeys(view, updater, enforcer, health, scheduler);
-    var standbys = new StandbyService(view, updater, shardControl, random);
-    var failover = new StandbyFailover(view, updater, leases, shardControl, scheduler);
+    ClusterServices services = createServices(updater, shardControl, enforcer, deleter);
+    StandbyFailover failover = services.failover();
     var maintenance =
         new MapMaintenance(
-            settings, health, topology, deleter, accessKeys, enforcer, standbys, failover);
+            settings,
+            health,
+            topology,
+            deleter,
+            services.accessKeys(),
+            enforcer,
+            services.standbys(),
+            failover);
     var balancer =
         new LeaderBalancer(
             self.getId(), view, health, slowness, groups, reachability, scheduler, random);
@@ -249,12 +254,27 @@ public final class ClusterNode implements AutoCloseable {
                     () -> upgrade.raiseVersionIfSupported(view.getSnapshot()));
               }
             }));
+    return services;
+  }
+
+  private ClusterServices createServices(
+      MapUpdater callerUpdater,
+      ShardControl shardControl,
+      AccessEnforcer enforcer,
+      BucketDeleter deleter) {
     return new ClusterServices(
-        new BucketService(view, updater, deleter, enforcer, scheduler, random),
-        accessKeys,
-        standbys,
-        failover,
-        new NotificationTargets(updater));
+        new BucketService(view, callerUpdater, deleter, enforcer, scheduler, random),
+        new AccessKeys(view, callerUpdater, enforcer, health, scheduler),
+        new StandbyService(view, callerUpdater, shardControl, random),
+        new StandbyFailover(view, callerUpdater, leases, shardControl, scheduler),
+        new NotificationTargets(callerUpdater),
+        new Topology(view, callerUpdater, health),
+        keyId ->
+            createServices(
+                callerUpdater.withPrecondition(AccessKeys.requireValidKey(keyId, scheduler)),
+                shardControl,
+                enforcer,
+                deleter));
   }
 
   /** The map's leader may not reach a standby, so its home's first shard leader takes part. */
@@ -298,12 +318,6 @@ public final class ClusterNode implements AutoCloseable {
 
   public Topology getTopology() {
     return topology;
-  }
-
-  /** Any thread may call. */
-  public CompletableFuture<ClusterSnapshot> removeLostHome(String region) {
-    return Futures.startOn(
-        scheduler, () -> topology.setRegionState(region, RegionState.REGION_STATE_LOST));
   }
 
   public MapVersionCollector getVersionCollector() {

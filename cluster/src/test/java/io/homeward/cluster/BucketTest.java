@@ -23,6 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 1 to 5 are in the home region sin, and 6 to 10 in usw. */
 class BucketTest {
@@ -225,18 +226,33 @@ class BucketTest {
     cluster.scheduler.await(cluster.getBuckets(7).deleteBucket(BUCKET_NAME));
   }
 
-  @Test
-  void keepsABucketWhoseDeletionBeginsAfterItsRefusal() {
-    SimulatedCluster cluster = createCluster(1);
+  /** A late proposal applies only below feature version 5, and a late response at any. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsABucketWhoseDeletionBeginsAfterItsRefusal(boolean isProposalLate) {
+    var map = TestMaps.createMap(5, SHARD_COUNT, "sin", "usw").toBuilder();
+    // Node 10 never starts, and so holds the feature version back.
+    SimulatedCluster cluster =
+        isProposalLate
+            ? new SimulatedCluster(
+                FeatureVersion.setVersion(map, FeatureVersion.V4).build(),
+                1,
+                node -> node.getId() != 10)
+            : createCluster(1);
     var proposalCount = new AtomicInteger();
     BucketClient buckets =
         cluster
             .getBuckets(6)
             .withPrecondition(
-                () -> {
+                _ -> {
                   proposalCount.incrementAndGet();
                   cluster.network.setExtraDelay(
-                      message -> Duration.ofSeconds(message.sourceNodeId() == 6 ? 5 : 0));
+                      message ->
+                          Duration.ofSeconds(
+                              (isProposalLate ? message.sourceNodeId() : message.targetNodeId())
+                                      == 6
+                                  ? 5
+                                  : 0));
                 });
 
     assertThat(cluster.awaitFailure(buckets.deleteBucket(BUCKET_NAME)))
@@ -259,7 +275,7 @@ class BucketTest {
         cluster
             .getBuckets(6)
             .withPrecondition(
-                () -> {
+                _ -> {
                   if (checkCount.incrementAndGet() > 1) {
                     throw new ClusterException(Reason.INVALID_ARGUMENT, "The client disconnected");
                   }

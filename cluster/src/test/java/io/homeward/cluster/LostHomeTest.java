@@ -31,7 +31,8 @@ class LostHomeTest {
     assertThat(cluster.awaitFailure(cluster.getAccessKeys(1).revokeKey(SECOND_ADMIN_KEY.getId())))
         .isEqualTo(Reason.UNAVAILABLE);
 
-    cluster.scheduler.await(cluster.getNode(1).removeLostHome("fra"));
+    cluster.scheduler.await(
+        cluster.getNode(1).getTopology().setRegionState("fra", RegionState.REGION_STATE_LOST));
 
     cluster.waitUntil(() -> cluster.getSnapshot(1).isAccessEnforced(), 10);
     assertThat(cluster.getSnapshot(1).getGroupIds()).containsExactly(0, 1);
@@ -72,7 +73,12 @@ class LostHomeTest {
   void refusesToRemoveTheFirstHomeOrToDrainAHome() {
     SimulatedCluster cluster = startCluster();
 
-    assertThat(cluster.awaitFailure(cluster.getNode(1).removeLostHome("sin")))
+    assertThat(
+            cluster.awaitFailure(
+                cluster
+                    .getNode(1)
+                    .getTopology()
+                    .setRegionState("sin", RegionState.REGION_STATE_LOST)))
         .isEqualTo(Reason.INVALID_ARGUMENT);
     assertThat(
             cluster.awaitFailure(
@@ -125,14 +131,20 @@ class LostHomeTest {
     }
     var cluster = new SimulatedCluster(map.build(), 1, node -> node.getRegion().equals("sin"));
 
-    assertThat(cluster.awaitFailure(cluster.getNode(1).removeLostHome("fra")))
+    assertThat(
+            cluster.awaitFailure(
+                cluster
+                    .getNode(1)
+                    .getTopology()
+                    .setRegionState("fra", RegionState.REGION_STATE_LOST)))
         .as("refusal to remove one of two destroyed homes")
         .isNull();
   }
 
   private static SimulatedCluster startClusterAndRemoveHome() {
     SimulatedCluster cluster = startCluster();
-    cluster.scheduler.await(cluster.getNode(1).removeLostHome("fra"));
+    cluster.scheduler.await(
+        cluster.getNode(1).getTopology().setRegionState("fra", RegionState.REGION_STATE_LOST));
     return cluster;
   }
 

@@ -106,7 +106,11 @@ class MapSpreadTest {
 
     AccessKeys keys = cluster.getAccessKeys(survivorId);
     AccessKey key = cluster.scheduler.await(keys.createKey(ADMIN_TEMPLATE));
-    cluster.scheduler.await(cluster.getNode(survivorId).removeLostHome(region));
+    cluster.scheduler.await(
+        cluster
+            .getNode(survivorId)
+            .getTopology()
+            .setRegionState(region, RegionState.REGION_STATE_LOST));
     cluster.scheduler.await(keys.revokeKey(key.getId()));
     Bucket bucket = cluster.scheduler.await(cluster.getBuckets(survivorId).createBucket("new", ""));
 

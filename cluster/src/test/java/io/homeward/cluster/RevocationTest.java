@@ -7,14 +7,18 @@ import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.cluster.map.MapVersionCollector;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Revocations;
 import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.MapRequest;
 import io.homeward.protocol.cluster.RegionState;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A withdrawal of access holds when it returns, or is reported as failed. */
 class RevocationTest {
@@ -24,6 +28,57 @@ class RevocationTest {
   private final SimulatedCluster cluster =
       new SimulatedCluster(TestMaps.createMap(5, 2, "sin", "usw"), 1);
   private final AccessKeys keys = cluster.getAccessKeys(1);
+
+  /** The revocation happens at each step of the distant node's requests. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 100, 150, 200, 250, 300, 400})
+  void commitsNoChangeAfterTheRevocationOfItsCaller(int delayMillis) {
+    String keyId = createKey(ADMIN_TEMPLATE).getId();
+    ClusterServices caller = cluster.getServices(EDGE_NODE_ID).restrictToKey(keyId);
+    var policyChange = caller.buckets().setPolicy(TestMaps.BUCKET_NAME, "public");
+    cluster.scheduler.runFor(Duration.ofMillis(delayMillis));
+
+    cluster.scheduler.await(keys.revokeKey(keyId));
+    String expectedPolicy = getPolicy();
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(getPolicy()).isEqualTo(expectedPolicy);
+    assertThat(cluster.awaitFailure(policyChange))
+        .isEqualTo(expectedPolicy.isEmpty() ? Reason.ACCESS_DENIED : null);
+  }
+
+  @Test
+  void refusesAChangeThatFollowsItsCallersRevocationInOneProposal() {
+    String keyId = createKey(ADMIN_TEMPLATE).getId();
+    AccessKeys callerKeys = cluster.getServices(1).restrictToKey(keyId).accessKeys();
+    var earlierChange = cluster.getBuckets(1).setShipHomeFirst(TestMaps.BUCKET_NAME, true);
+
+    var revocation = callerKeys.revokeKey(keyId);
+    var creation = callerKeys.createKey(ADMIN_TEMPLATE);
+
+    assertThat(cluster.awaitFailure(earlierChange)).isNull();
+    assertThat(cluster.awaitFailure(revocation)).isNull();
+    assertThat(cluster.awaitFailure(creation)).isEqualTo(Reason.ACCESS_DENIED);
+  }
+
+  @Test
+  void neverAppliesAProposalThatArrivesAfterItsRefusal() {
+    cluster.waitUntil(
+        () -> cluster.getSnapshot(EDGE_NODE_ID).featureVersion() == FeatureVersion.LATEST, 20);
+    cluster.scheduler.runFor(Duration.ofSeconds(30));
+    cluster.network.setExtraDelay(
+        message ->
+            Duration.ofSeconds(
+                message.body() instanceof MapRequest request && request.hasReplacement() ? 4 : 0));
+
+    assertThat(
+            cluster.awaitFailure(
+                cluster.getBuckets(EDGE_NODE_ID).setPolicy(TestMaps.BUCKET_NAME, "public")))
+        .isEqualTo(Reason.UNAVAILABLE);
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(getPolicy()).isEmpty();
+  }
 
   @Test
   void failsAPolicyChangeUntilTheShardsOfTheBucketHaveIt() {
@@ -210,6 +265,11 @@ class RevocationTest {
     assertThat(map.getRecentRevocations().getEntriesList()).hasSize(256);
     assertThat(Revocations.isUnaffected(map.getRecentRevocations(), 100, 99)).isFalse();
     assertThat(Revocations.isUnaffected(map.getRecentRevocations(), 1, 900)).isTrue();
+  }
+
+  private String getPolicy() {
+    ClusterSnapshot snapshot = cluster.scheduler.await(cluster.getNode(1).getView().refresh());
+    return snapshot.findBucket(TestMaps.BUCKET_NAME).orElseThrow().getPolicyJson();
   }
 
   private AccessKey createKey(AccessKey template) {

@@ -214,6 +214,10 @@ final class SimulatedCluster {
     return getNode(nodeId).getView().getSnapshot();
   }
 
+  ClusterServices getServices(int nodeId) {
+    return processes.get(nodeId).services();
+  }
+
   BucketClient getBuckets(int nodeId) {
     return processes.get(nodeId).services().buckets();
   }

@@ -1,6 +1,7 @@
 package io.homeward.gateway;
 
 import io.homeward.cluster.ClusterException;
+import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.common.Cancellable;
@@ -28,6 +29,7 @@ import io.homeward.gateway.upload.TagService;
 import io.homeward.gateway.upload.Upload.Committer;
 import io.homeward.gateway.upload.UploadService;
 import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.BucketChangeCaller;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.Deletion;
 import io.homeward.objectapi.DeletionResult;
@@ -37,7 +39,6 @@ import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.ReadIntent;
-import io.homeward.objectapi.RequestDeadline;
 import io.homeward.objectapi.RequestKind;
 import io.homeward.objectapi.RequestPermit;
 import io.homeward.objectapi.UploadSink;
@@ -243,9 +244,9 @@ public final class Gateway implements ObjectStore {
 
   @Override
   public CompletableFuture<Bucket> createBucket(
-      String name, String homeRegion, RequestDeadline deadline) {
+      String name, String homeRegion, BucketChangeCaller caller) {
     return adoptMapChange(
-        getBucketClient(deadline)
+        getBucketClient(caller)
             .createBucket(name, homeRegion)
             .exceptionallyCompose(
                 failure ->
@@ -258,20 +259,20 @@ public final class Gateway implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> deleteBucket(Bucket bucket, RequestDeadline deadline) {
-    return adoptMapChange(getBucketClient(deadline).deleteBucket(bucket.getName()));
+  public CompletableFuture<Void> deleteBucket(Bucket bucket, BucketChangeCaller caller) {
+    return adoptMapChange(getBucketClient(caller).deleteBucket(bucket.getName()));
   }
 
   @Override
   public CompletableFuture<Void> setBucketCors(
-      Bucket bucket, String corsXml, RequestDeadline deadline) {
-    return adoptMapChange(getBucketClient(deadline).setCors(bucket.getName(), corsXml));
+      Bucket bucket, String corsXml, BucketChangeCaller caller) {
+    return adoptMapChange(getBucketClient(caller).setCors(bucket.getName(), corsXml));
   }
 
   @Override
   public CompletableFuture<Void> setBucketPolicy(
-      Bucket bucket, String policyJson, RequestDeadline deadline) {
-    return adoptMapChange(getBucketClient(deadline).setPolicy(bucket.getName(), policyJson));
+      Bucket bucket, String policyJson, BucketChangeCaller caller) {
+    return adoptMapChange(getBucketClient(caller).setPolicy(bucket.getName(), policyJson));
   }
 
   @Override
@@ -296,8 +297,8 @@ public final class Gateway implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> changeBucketSettings(
-      Bucket bucket, Consumer<BucketSettings.Builder> change, RequestDeadline deadline) {
-    return adoptMapChange(getBucketClient(deadline).changeSettings(bucket.getName(), change));
+      Bucket bucket, Consumer<BucketSettings.Builder> change, BucketChangeCaller caller) {
+    return adoptMapChange(getBucketClient(caller).changeSettings(bucket.getName(), change));
   }
 
   @Override
@@ -368,7 +369,7 @@ public final class Gateway implements ObjectStore {
         key,
         /* isLaterPart= */ false,
         checksumAlgorithm,
-        Committers.forObject(index, key, metadata, condition));
+        Committers.forObject(index, key, metadata, versions.limitCondition(condition)));
   }
 
   @Override
@@ -472,8 +473,10 @@ public final class Gateway implements ObjectStore {
         LifecycleRules.getDayMillis(context.clusterView().getSnapshot()));
   }
 
-  private BucketClient getBucketClient(RequestDeadline deadline) {
-    return buckets.withPrecondition(deadline::checkClientConnected);
+  private BucketClient getBucketClient(BucketChangeCaller caller) {
+    return buckets
+        .withPrecondition(_ -> caller.deadline().checkClientConnected())
+        .withPrecondition(AccessKeys.requireValidKey(caller.accessKeyId(), context.getScheduler()));
   }
 
   private void runMaintenance() {

@@ -78,16 +78,16 @@ public interface ObjectStore {
    * Creates a bucket. An empty {@code homeRegion} selects the cluster's default. No change of a
    * bucket is proposed after the client of {@code deadline} has disconnected.
    */
-  CompletableFuture<Bucket> createBucket(String name, String homeRegion, RequestDeadline deadline);
+  CompletableFuture<Bucket> createBucket(String name, String homeRegion, BucketChangeCaller caller);
 
-  CompletableFuture<Void> deleteBucket(Bucket bucket, RequestDeadline deadline);
+  CompletableFuture<Void> deleteBucket(Bucket bucket, BucketChangeCaller caller);
 
   /** Replaces the CORS document. An empty one removes it. */
-  CompletableFuture<Void> setBucketCors(Bucket bucket, String corsXml, RequestDeadline deadline);
+  CompletableFuture<Void> setBucketCors(Bucket bucket, String corsXml, BucketChangeCaller caller);
 
   /** Replaces the policy document. An empty one removes it. */
   CompletableFuture<Void> setBucketPolicy(
-      Bucket bucket, String policyJson, RequestDeadline deadline);
+      Bucket bucket, String policyJson, BucketChangeCaller caller);
 
   /** Returns whether every node of the cluster supports versioned buckets. */
   boolean allowsVersioning();
@@ -100,7 +100,7 @@ public interface ObjectStore {
    * several times, on any thread. Needs {@link #allowsVersioning}.
    */
   CompletableFuture<Void> changeBucketSettings(
-      Bucket bucket, Consumer<BucketSettings.Builder> change, RequestDeadline deadline);
+      Bucket bucket, Consumer<BucketSettings.Builder> change, BucketChangeCaller caller);
 
   /** Returns when the lifecycle rules of {@code bucket} expire {@code info} if it stays current. */
   Optional<ExpirationDate> findExpiration(Bucket bucket, String key, ObjectInfo info);
@@ -110,8 +110,8 @@ public interface ObjectStore {
 
   /** Enables or suspends versioning. */
   default CompletableFuture<Void> setBucketVersioning(
-      Bucket bucket, VersioningState state, RequestDeadline deadline) {
-    return changeBucketSettings(bucket, settings -> settings.setVersioning(state), deadline);
+      Bucket bucket, VersioningState state, BucketChangeCaller caller) {
+    return changeBucketSettings(bucket, settings -> settings.setVersioning(state), caller);
   }
 
   /**

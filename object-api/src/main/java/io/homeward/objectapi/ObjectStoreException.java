@@ -22,6 +22,8 @@ public final class ObjectStoreException extends RuntimeException {
     /** The region has no index nodes, or does not exist. */
     INVALID_HOME_REGION,
     PRECONDITION_FAILED,
+    /** The version that a copy has read from its own key was replaced or tagged. Retryable. */
+    SOURCE_CHANGED,
     INVALID_PART,
     INVALID_PART_ORDER,
     PART_TOO_SMALL,

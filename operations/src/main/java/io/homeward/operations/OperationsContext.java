@@ -5,6 +5,7 @@ import io.homeward.cluster.ClusterServices;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.common.Futures;
 import io.homeward.operations.api.AdminException;
+import io.homeward.operations.http.AdminRouter;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.relocation.ReplicationAdmin;
 import io.homeward.rpc.RpcClient;
@@ -27,6 +28,15 @@ public record OperationsContext(
     RpcClient rpc,
     IndexRouter router,
     IndexClient index) {
+
+  /**
+   * Returns the services for the request that this thread handles. None of their changes commits
+   * after the revocation of its key.
+   */
+  @Override
+  public ClusterServices services() {
+    return services.restrictToKey(AdminRouter.getCaller().getId());
+  }
 
   public ClusterSnapshot getSnapshot() {
     return cluster.getView().getSnapshot();

@@ -3,7 +3,6 @@ package io.homeward.operations;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.homeward.cluster.bucket.StandbyFailover;
-import io.homeward.cluster.bucket.StandbyService;
 import io.homeward.cluster.view.BucketLease;
 import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
@@ -28,19 +27,30 @@ import java.util.function.BiFunction;
 record StandbyAdmin(OperationsContext context) {
 
   void registerRoutes(AdminRouter router) {
-    StandbyService standbys = context.services().standbys();
     router.addMethod(
         AdminMethods.ADD_STANDBY,
-        request -> describeStandby(standbys.addStandby(request.bucket(), request.region()).join()));
+        request ->
+            describeStandby(
+                context
+                    .services()
+                    .standbys()
+                    .addStandby(request.bucket(), request.region())
+                    .join()));
     router.addMethod(
         AdminMethods.RESYNC_STANDBY,
         request ->
             describeStandby(
-                standbys.resyncStandby(request.bucket(), request.acceptDataLoss()).join()));
+                context
+                    .services()
+                    .standbys()
+                    .resyncStandby(request.bucket(), request.acceptDataLoss())
+                    .join()));
     router.addMethod(
         AdminMethods.REMOVE_STANDBY,
         request ->
-            standbys
+            context
+                .services()
+                .standbys()
                 .removeStandby(request.bucket(), request.acceptDataLoss())
                 .thenApply(_ -> new Empty())
                 .join());

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.protocol.object.Tag;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,6 +22,18 @@ class CopyRaceTest {
   @BeforeEach
   void storeObject() {
     putObject("old");
+  }
+
+  @Test
+  void keepsTagsThatChangeDuringTheCopy() {
+    server.store.hasFeatureVersion4 = true;
+    var tag = Tag.newBuilder().setKey("state").setValue("keep").build();
+    runBeforeCommits(1, () -> server.store.setObjectTags(null, "k", "", List.of(tag)));
+
+    createSelfCopy().send().assertStatus(200);
+
+    assertThat(server.store.objects.get("k").info().getMetadata().getTagsList())
+        .containsExactly(tag);
   }
 
   @Test

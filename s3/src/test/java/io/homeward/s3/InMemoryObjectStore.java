@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.BucketChangeCaller;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ContentDigester;
 import io.homeward.objectapi.Deletion;
@@ -14,7 +15,6 @@ import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.ReadIntent;
-import io.homeward.objectapi.RequestDeadline;
 import io.homeward.objectapi.RequestKind;
 import io.homeward.objectapi.RequestPermit;
 import io.homeward.objectapi.UploadSink;
@@ -33,6 +33,7 @@ import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.PartPage;
+import io.homeward.protocol.object.SourceVersion;
 import io.homeward.protocol.object.Tag;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
@@ -136,8 +137,8 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Bucket> createBucket(
-      String name, String homeRegion, RequestDeadline deadline) {
-    deadline.checkClientConnected();
+      String name, String homeRegion, BucketChangeCaller caller) {
+    caller.deadline().checkClientConnected();
     return createBucket(name, homeRegion);
   }
 
@@ -153,24 +154,24 @@ final class InMemoryObjectStore implements ObjectStore {
   }
 
   @Override
-  public CompletableFuture<Void> deleteBucket(Bucket bucket, RequestDeadline deadline) {
-    deadline.checkClientConnected();
+  public CompletableFuture<Void> deleteBucket(Bucket bucket, BucketChangeCaller caller) {
+    caller.deadline().checkClientConnected();
     buckets.remove(bucket.getName());
     return completedFuture(null);
   }
 
   @Override
   public CompletableFuture<Void> setBucketCors(
-      Bucket bucket, String corsXml, RequestDeadline deadline) {
-    deadline.checkClientConnected();
+      Bucket bucket, String corsXml, BucketChangeCaller caller) {
+    caller.deadline().checkClientConnected();
     buckets.put(bucket.getName(), bucket.toBuilder().setCorsXml(corsXml).build());
     return completedFuture(null);
   }
 
   @Override
   public CompletableFuture<Void> setBucketPolicy(
-      Bucket bucket, String policyJson, RequestDeadline deadline) {
-    deadline.checkClientConnected();
+      Bucket bucket, String policyJson, BucketChangeCaller caller) {
+    caller.deadline().checkClientConnected();
     setBucketPolicy(bucket, policyJson);
     return completedFuture(null);
   }
@@ -276,6 +277,12 @@ final class InMemoryObjectStore implements ObjectStore {
         .thenCompose(
             _ -> {
               StoredObject current = objects.get(key);
+              SourceVersion read = condition.getRequiredSource();
+              if (read.getComparesTags()
+                  && current != null
+                  && !current.info().getMetadata().getTagsList().equals(read.getTagsList())) {
+                return fail(Reason.SOURCE_CHANGED);
+              }
               long requiredVersion = condition.getRequiredVersion();
               if (requiredVersion != 0
                   && (current == null || current.info().getVersion() != requiredVersion)) {
@@ -348,7 +355,7 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> changeBucketSettings(
-      Bucket bucket, Consumer<BucketSettings.Builder> change, RequestDeadline deadline) {
+      Bucket bucket, Consumer<BucketSettings.Builder> change, BucketChangeCaller caller) {
     Bucket.Builder changed = buckets.get(bucket.getName()).toBuilder();
     change.accept(changed.getSettingsBuilder());
     buckets.put(bucket.getName(), changed.build());

@@ -7,6 +7,7 @@ import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.relocation.ReplicationAdmin;
@@ -120,7 +121,12 @@ class AwaitedBytesSimulationTest {
   @Test
   void namesTheKeysThatACopyHasLostWithANearbyRegion() {
     destroyRegion("usw");
-    await(operator.getProcess("fra").member().removeLostHome("usw"));
+    await(
+        operator
+            .getProcess("fra")
+            .member()
+            .getTopology()
+            .setRegionState("usw", RegionState.REGION_STATE_LOST));
 
     cluster.waitUntil(
         "the record of the loss",
@@ -300,7 +306,12 @@ class AwaitedBytesSimulationTest {
 
   private void removeHome() {
     cluster.invariants.unprotectExtents("sin");
-    await(operator.getProcess("fra").member().removeLostHome("sin"));
+    await(
+        operator
+            .getProcess("fra")
+            .member()
+            .getTopology()
+            .setRegionState("sin", RegionState.REGION_STATE_LOST));
     cluster.timeline.runFor(Duration.ofSeconds(5));
   }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.BucketChangeCaller;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStore;
@@ -212,6 +213,11 @@ record CheckedClient(SimulatedCluster cluster, SimulatedNode.NodeProcess process
               }
             })
         .thenCompose(_ -> sendBody(sink, content, offset + length, stall));
+  }
+
+  static BucketChangeCaller createCaller(SimulatedNode.NodeProcess process) {
+    return new BucketChangeCaller(
+        TestMaps.ADMIN_KEY.getId(), new RequestDeadline(process.scheduler()));
   }
 
   BucketAccess createAccess() {

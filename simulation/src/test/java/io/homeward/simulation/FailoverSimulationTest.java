@@ -86,7 +86,7 @@ class FailoverSimulationTest {
             .setBucketVersioning(
                 client.bucket(),
                 VersioningState.VERSIONING_STATE_ENABLED,
-                client.createAccess().deadline()));
+                CheckedClient.createCaller(client.process())));
     cluster.dropRules.add(
         message ->
             message.isRequest()

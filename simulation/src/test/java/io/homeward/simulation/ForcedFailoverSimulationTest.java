@@ -16,6 +16,7 @@ import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.MapRequest;
+import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.shard.client.standby.StandbyInspector;
@@ -201,7 +202,12 @@ class ForcedFailoverSimulationTest {
     cluster.timeline.runFor(Duration.ofSeconds(20));
 
     assertThatThrownBy(() -> await(requestFailover())).hasMessageContaining("is not fully seeded");
-    await(operator.getProcess("fra").member().removeLostHome("sin"));
+    await(
+        operator
+            .getProcess("fra")
+            .member()
+            .getTopology()
+            .setRegionState("sin", RegionState.REGION_STATE_LOST));
     assertThat(forceFailover("usw").getSettings().getStandby().getAbandonment().getCompleteMillis())
         .isZero();
     await(operator.putObject("fra", "new"));

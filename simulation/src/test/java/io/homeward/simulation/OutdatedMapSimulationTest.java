@@ -27,7 +27,9 @@ class OutdatedMapSimulationTest {
                 && !(message.body() instanceof ShardResponse));
     BucketAccess access = creator.createAccess();
     cluster.timeline.await(
-        creator.getStore().setBucketCors(access.bucket(), "new", access.deadline()));
+        creator
+            .getStore()
+            .setBucketCors(access.bucket(), "new", CheckedClient.createCaller(creator.process())));
 
     cluster.timeline.await(store.confirmAccess(client.createAccess()));
     assertThat(store.findCachedBucket(TestMaps.BUCKET_NAME).orElseThrow().getCorsXml()).isEmpty();

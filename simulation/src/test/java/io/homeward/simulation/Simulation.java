@@ -12,6 +12,7 @@ import io.homeward.common.Futures;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.storage.Fragment;
@@ -283,7 +284,8 @@ final class Simulation {
     runFor(FaultInjector.MAX_FAULT_DURATION);
     SimulatedNode.NodeProcess process = cluster.choose(cluster.listProcesses());
     AccessKey key = await(process.accessKeys().createKey(TestMaps.ADMIN_KEY));
-    ClusterSnapshot snapshot = await(process.member().removeLostHome(region));
+    ClusterSnapshot snapshot =
+        await(process.member().getTopology().setRegionState(region, RegionState.REGION_STATE_LOST));
     await(process.accessKeys().revokeKey(key.getId()));
     snapshot.getLostShards().forEach(shard -> cluster.invariants.removeShard(shard.getId()));
     for (String name : snapshot.listBucketNames(region)) {

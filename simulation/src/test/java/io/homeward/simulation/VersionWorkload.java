@@ -11,7 +11,6 @@ import io.homeward.objectapi.Deletion;
 import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.ReadIntent;
-import io.homeward.objectapi.RequestDeadline;
 import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.protocol.object.ListQuery;
@@ -58,7 +57,7 @@ final class VersionWorkload {
     SimulatedNode.NodeProcess process = cluster.listProcesses().getFirst();
     return process
         .gateway()
-        .createBucket(BUCKET_NAME, "", new RequestDeadline(process.scheduler()))
+        .createBucket(BUCKET_NAME, "", CheckedClient.createCaller(process))
         .thenAccept(bucket -> histories.bucketId = bucket.getId());
   }
 
@@ -121,7 +120,7 @@ final class VersionWorkload {
             client
                 .getStore()
                 .setBucketVersioning(
-                    client.bucket(), state, new RequestDeadline(client.process().scheduler())))
+                    client.bucket(), state, CheckedClient.createCaller(client.process())))
         .whenComplete(
             (_, failure) -> {
               if (change.complete(null) && failure == null) {

@@ -7,7 +7,6 @@ import io.homeward.cluster.testing.TestMaps;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectStoreException;
-import io.homeward.objectapi.RequestDeadline;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.object.CompletedPart;
 import io.homeward.protocol.object.PartInfo;
@@ -170,7 +169,7 @@ final class Workload {
                       .createBucket(
                           scratchBucketName,
                           bucket.getHomeRegion(),
-                          new RequestDeadline(process.scheduler())));
+                          CheckedClient.createCaller(process)));
       case 1 -> send(scratchBucketName, client -> client.deleteObject("key"));
       case 2 -> putIntoScratchBucket();
       default -> {
@@ -179,7 +178,7 @@ final class Workload {
             client ->
                 client
                     .getStore()
-                    .deleteBucket(client.bucket(), new RequestDeadline(cluster.timeline)));
+                    .deleteBucket(client.bucket(), CheckedClient.createCaller(client.process())));
         cluster.timeline.schedule(
             Duration.ofMillis(random.nextInt(1500)), this::putIntoScratchBucket);
       }

@@ -18,6 +18,7 @@ import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.ClusterMapOrBuilder;
 import io.homeward.protocol.cluster.Grant;
 import io.homeward.protocol.cluster.Shard;
 import java.security.SecureRandom;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Creates, rotates and revokes access keys. Any thread may call, and futures fail with a {@link
@@ -68,6 +70,19 @@ public final class AccessKeys {
         .setId("HW" + BaseEncoding.base32().encode(generateBytes(15)).substring(0, 18))
         .setSecret(BaseEncoding.base32().lowerCase().encode(generateBytes(isAdmin ? 45 : 25)))
         .setIsAdmin(isAdmin);
+  }
+
+  /** Returns the precondition of the changes that a request with {@code keyId} makes. */
+  public static Consumer<ClusterMapOrBuilder> requireValidKey(String keyId, Scheduler scheduler) {
+    return map ->
+        MapEntries.require(
+            map.getAccessKeysList().stream()
+                .anyMatch(
+                    key ->
+                        key.getId().equals(keyId)
+                            && !ClusterSnapshot.isExpired(key, scheduler.getEpochMillis())),
+            Reason.ACCESS_DENIED,
+            "key=%s was revoked during the request".formatted(keyId));
   }
 
   /** Creates a key with the rights and description of {@code template}. */

@@ -3,6 +3,7 @@ package io.homeward.cluster.bucket;
 import io.homeward.cluster.ClusterException;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.cluster.ClusterMapOrBuilder;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -17,7 +18,7 @@ public interface BucketClient {
    * before it proposes a change. An exception from it fails the change. A proposal applies only to
    * that version, so it cannot follow a change that began after the precondition stopped holding.
    */
-  BucketClient withPrecondition(Runnable precondition);
+  BucketClient withPrecondition(Consumer<ClusterMapOrBuilder> precondition);
 
   /**
    * Creates a bucket. An empty {@code homeRegion} selects the map's default. It raises the minimum

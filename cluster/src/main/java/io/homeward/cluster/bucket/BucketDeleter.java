@@ -48,7 +48,8 @@ public final class BucketDeleter {
     this.shardControl = shardControl;
   }
 
-  CompletableFuture<Void> deleteBucket(String name, Runnable precondition) {
+  /** {@code callerUpdater} begins and decides the attempt. */
+  CompletableFuture<Void> deleteBucket(String name, MapUpdater callerUpdater) {
     return view.refresh()
         .thenApply(
             snapshot ->
@@ -58,7 +59,7 @@ public final class BucketDeleter {
                         () ->
                             new ClusterException(
                                 Reason.NOT_FOUND, "bucket=%s does not exist".formatted(name))))
-        .thenCompose(bucket -> deleteIfEmpty(bucket, precondition))
+        .thenCompose(bucket -> deleteIfEmpty(bucket, callerUpdater))
         .thenAccept(
             outcome -> {
               MapEntries.require(
@@ -79,23 +80,19 @@ public final class BucketDeleter {
   public CompletableFuture<?> abortAttempt(Bucket bucket) {
     return bucket.getDeletion().getIsReopening()
         ? reopenBucket(bucket)
-        : endAttempt(bucket, Proposal.ABORT, () -> {});
+        : endAttempt(bucket, Proposal.ABORT, updater);
   }
 
   /** The first check keeps a bucket that is in use from ever being closed. */
-  private CompletableFuture<Outcome> deleteIfEmpty(Bucket bucket, Runnable precondition) {
+  private CompletableFuture<Outcome> deleteIfEmpty(Bucket bucket, MapUpdater callerUpdater) {
     return checkEmptiness(bucket)
         .exceptionally(_ -> Outcome.ABORTED)
         .thenCompose(
             outcome ->
                 outcome == Outcome.DELETED
-                    ? updater
-                        .updateMap(
-                            map -> {
-                              precondition.run();
-                              return beginAttempt(map, bucket);
-                            })
-                        .thenCompose(closing -> runAttempt(closing, precondition))
+                    ? callerUpdater
+                        .updateMap(map -> beginAttempt(map, bucket))
+                        .thenCompose(closing -> runAttempt(closing, callerUpdater))
                     : completedFuture(outcome));
   }
 
@@ -121,25 +118,21 @@ public final class BucketDeleter {
     return map.getBuckets(index);
   }
 
-  private CompletableFuture<Outcome> runAttempt(Bucket bucket, Runnable precondition) {
+  private CompletableFuture<Outcome> runAttempt(Bucket bucket, MapUpdater callerUpdater) {
     long attempt = bucket.getDeletion().getAttempt();
     return callShards(bucket, shardId -> shardControl.closeBucket(shardId, bucket.getId(), attempt))
         .thenApply(dates -> dates.stream().reduce(0L, Math::max))
         .thenCompose(
             millis -> checkEmptiness(bucket).thenApply(outcome -> new Proposal(outcome, millis)))
         .exceptionally(_ -> Proposal.ABORT)
-        .thenCompose(proposed -> endAttempt(bucket, proposed, precondition));
+        .thenCompose(proposed -> endAttempt(bucket, proposed, callerUpdater));
   }
 
-  /** A failed {@code precondition} leaves the attempt to {@link #abortAttempt}. */
+  /** A failed precondition of {@code callerUpdater} leaves the attempt to {@link #abortAttempt}. */
   private CompletableFuture<Outcome> endAttempt(
-      Bucket bucket, Proposal proposed, Runnable precondition) {
-    return updater
-        .updateMap(
-            map -> {
-              precondition.run();
-              return decideAttempt(map, bucket, proposed);
-            })
+      Bucket bucket, Proposal proposed, MapUpdater callerUpdater) {
+    return callerUpdater
+        .updateMap(map -> decideAttempt(map, bucket, proposed))
         .thenCompose(
             outcome ->
                 outcome == Outcome.DELETED

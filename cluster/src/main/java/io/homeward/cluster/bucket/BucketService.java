@@ -27,7 +27,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -51,7 +50,6 @@ public final class BucketService implements BucketClient {
   private final AccessEnforcer enforcer;
   private final Scheduler scheduler;
   private final RandomGenerator random;
-  private final Runnable precondition;
 
   public BucketService(
       ClusterView view,
@@ -60,18 +58,6 @@ public final class BucketService implements BucketClient {
       AccessEnforcer enforcer,
       Scheduler scheduler,
       RandomGenerator random) {
-    this(view, updater, deleter, enforcer, scheduler, random, () -> {});
-  }
-
-  private BucketService(
-      ClusterView view,
-      MapUpdater updater,
-      BucketDeleter deleter,
-      AccessEnforcer enforcer,
-      Scheduler scheduler,
-      RandomGenerator random,
-      Runnable precondition) {
-    this.precondition = precondition;
     this.view = view;
     this.updater = updater;
     this.deleter = deleter;
@@ -81,8 +67,9 @@ public final class BucketService implements BucketClient {
   }
 
   @Override
-  public BucketClient withPrecondition(Runnable newPrecondition) {
-    return new BucketService(view, updater, deleter, enforcer, scheduler, random, newPrecondition);
+  public BucketClient withPrecondition(Consumer<ClusterMapOrBuilder> precondition) {
+    return new BucketService(
+        view, updater.withPrecondition(precondition), deleter, enforcer, scheduler, random);
   }
 
   @Override
@@ -103,7 +90,8 @@ public final class BucketService implements BucketClient {
   /** Waits once for each deleted bucket of this name, other than {@code awaitedBucketId}. */
   private CompletableFuture<Bucket> addBucket(
       String name, String homeRegion, long awaitedBucketId) {
-    return updateMap(map -> tryAddBucket(map, name, homeRegion, awaitedBucketId))
+    return updater
+        .updateMap(map -> tryAddBucket(map, name, homeRegion, awaitedBucketId))
         .thenCompose(
             creation ->
                 creation.bucket() != null
@@ -162,12 +150,13 @@ public final class BucketService implements BucketClient {
 
   @Override
   public CompletableFuture<Void> deleteBucket(String name) {
-    return deleter.deleteBucket(name, precondition);
+    return deleter.deleteBucket(name, updater);
   }
 
   @Override
   public CompletableFuture<Void> setShipHomeFirst(String name, boolean isEnabled) {
-    return updateMap(map -> changeBucket(map, name, bucket -> bucket.setShipHomeFirst(isEnabled)))
+    return updater
+        .updateMap(map -> changeBucket(map, name, bucket -> bucket.setShipHomeFirst(isEnabled)))
         .thenAccept(_ -> {});
   }
 
@@ -178,7 +167,8 @@ public final class BucketService implements BucketClient {
 
   @Override
   public CompletableFuture<Void> setCors(String name, String corsXml) {
-    return updateMap(
+    return updater
+        .updateMap(
             map -> {
               changeBucket(map, name, bucket -> bucket.setCorsXml(corsXml));
               return withdrawDocuments(map, name);
@@ -188,7 +178,8 @@ public final class BucketService implements BucketClient {
 
   @Override
   public CompletableFuture<Void> setPolicy(String name, String policyJson) {
-    return updateMap(
+    return updater
+        .updateMap(
             map -> {
               // Every supported policy is public.
               require(
@@ -210,7 +201,8 @@ public final class BucketService implements BucketClient {
   @Override
   public CompletableFuture<Void> changeSettings(
       String name, Consumer<BucketSettings.Builder> change) {
-    return updateMap(
+    return updater
+        .updateMap(
             map -> {
               require(
                   map.getFeatureVersion() >= FeatureVersion.V4,
@@ -297,14 +289,6 @@ public final class BucketService implements BucketClient {
                       .formatted(failedShards.stream().map(Shard::getId).toList(), name));
               return bucket;
             });
-  }
-
-  private <T> CompletableFuture<T> updateMap(Function<ClusterMap.Builder, T> change) {
-    return updater.updateMap(
-        map -> {
-          precondition.run();
-          return change.apply(map);
-        });
   }
 
   private static ClusterMap.Builder changeBucket(

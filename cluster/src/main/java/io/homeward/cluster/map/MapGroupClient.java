@@ -5,10 +5,13 @@ import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.MapSpread;
 import io.homeward.common.Cancellable;
+import io.homeward.common.ClockRates;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.LeaderTime;
 import io.homeward.protocol.cluster.MapReplacement;
 import io.homeward.protocol.cluster.MapRequest;
 import io.homeward.protocol.cluster.MapResponse;
@@ -47,6 +50,11 @@ public final class MapGroupClient implements ClusterView {
   private int targetNodeId;
   private long nextRefreshNanos;
 
+  /** The leader's clock in its latest response. The default's term matches no entry. */
+  private LeaderTime leaderTime = LeaderTime.getDefaultInstance();
+
+  private long leaderTimeReceivedNanos;
+
   /** When the latest successful confirmation began. */
   private volatile long confirmedNanos;
 
@@ -60,6 +68,7 @@ public final class MapGroupClient implements ClusterView {
     this.client = client;
     scheduler = client.getScheduler();
     nextRefreshNanos = scheduler.getNanoTime();
+    leaderTimeReceivedNanos = nextRefreshNanos;
     confirmedNanos = nextRefreshNanos - Long.MAX_VALUE / 2;
   }
 
@@ -105,8 +114,22 @@ public final class MapGroupClient implements ClusterView {
         .orElseGet(() -> CompletableFuture.completedFuture(null));
   }
 
-  /** Proposes {@code replacement}, and returns a snapshot from after it was applied or rejected. */
-  CompletableFuture<ClusterSnapshot> replaceMap(MapReplacement replacement) {
+  /**
+   * Proposes {@code replacement}, and returns a snapshot from after it was applied or rejected. It
+   * expires before the request's timeout, so it cannot follow a write that began after a failure
+   * (I3). An outdated reading of the leader's clock makes it expire too, and the response renews
+   * it.
+   */
+  CompletableFuture<ClusterSnapshot> replaceMap(MapReplacement.Builder replacement) {
+    if (getSnapshot().featureVersion() >= FeatureVersion.V5) {
+      Duration untilTimeout =
+          REQUEST_TIMEOUT.plusNanos(scheduler.getNanoTime() - leaderTimeReceivedNanos);
+      replacement.setDeadline(
+          leaderTime.toBuilder()
+              .setMillis(
+                  leaderTime.getMillis()
+                      + ClockRates.getMinElapsedMillis((double) untilTimeout.toMillis())));
+    }
     return sendRequest(MapRequest.newBuilder().setReplacement(replacement));
   }
 
@@ -191,6 +214,8 @@ public final class MapGroupClient implements ClusterView {
               hedge.cancel();
               if (failure == null && response.getIsLeader()) {
                 targetNodeId = nodeId;
+                leaderTime = response.getLeaderTime();
+                leaderTimeReceivedNanos = scheduler.getNanoTime();
                 installResponse(nodeId, response, result)
                     .thenAccept(
                         isInstalled -> {

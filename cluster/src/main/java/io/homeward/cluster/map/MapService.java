@@ -12,12 +12,14 @@ import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.group.GroupRegistry;
 import io.homeward.cluster.group.ReplicaRetention;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.MapSpread;
 import io.homeward.cluster.view.RegionDiscovery;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupHost;
 import io.homeward.consensus.GroupStatus;
+import io.homeward.consensus.LeaderClock;
 import io.homeward.consensus.Leadership;
 import io.homeward.consensus.LogPositions;
 import io.homeward.consensus.ReplicatedGroup;
@@ -35,6 +37,8 @@ import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcServer;
 import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -48,6 +52,8 @@ public final class MapService {
       ReplicatedGroup<MapReplacement, ClusterMap> group,
       MapStateMachine stateMachine,
       Cancellable registration) {}
+
+  private record Proposal(CompletableFuture<?> outcome, long deadlineMillis) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(MapService.class);
   private static final Duration RECOVERY_RETRY_DELAY = Duration.ofMillis(100);
@@ -67,6 +73,7 @@ public final class MapService {
   private final RpcClient client;
   private final Scheduler scheduler;
   private final ReplicaRetention retention;
+  private final List<Proposal> pendingProposals = new ArrayList<>();
   private @Nullable Replica replica;
   private boolean isStopping;
   private boolean hasErasedLog;
@@ -211,7 +218,7 @@ public final class MapService {
           result.thenCompose(
               map -> repeatRevocations(current, map, sourceNodeId, request.getAbandonedMap()));
     }
-    return result.thenApply(map -> createResponse(map, sourceNodeId, request));
+    return result.thenApply(map -> createResponse(current, map, sourceNodeId, request));
   }
 
   /** Names the leader, or forwards the request if its source cannot reach the leader's region. */
@@ -349,13 +356,27 @@ public final class MapService {
         .build();
   }
 
-  private static CompletableFuture<ClusterMap> readMap(Replica current) {
-    return current.group().read(_ -> current.stateMachine().getMap());
+  /** The caller of an expired proposal may have been refused, so the read must show its outcome. */
+  private CompletableFuture<ClusterMap> readMap(Replica current) {
+    long nowMillis = current.group().readLeaderClock().map(LeaderClock::stampMillis).orElse(0L);
+    return CompletableFuture.allOf(
+            pendingProposals.stream()
+                .filter(proposal -> proposal.deadlineMillis() < nowMillis)
+                .map(Proposal::outcome)
+                .toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null)
+        .thenCompose(_ -> current.group().read(_ -> current.stateMachine().getMap()));
   }
 
   private CompletableFuture<ClusterMap> proposeSigned(
       Replica current, MapReplacement.Builder replacement) {
-    return current.group().propose(replacement.setMap(trust.signMap(replacement.getMap())).build());
+    CompletableFuture<ClusterMap> proposal =
+        current.group().propose(replacement.setMap(trust.signMap(replacement.getMap())).build());
+    if (replacement.hasDeadline()) {
+      pendingProposals.add(new Proposal(proposal, replacement.getDeadline().getMillis()));
+    }
+    return proposal.whenComplete(
+        (_, _) -> pendingProposals.removeIf(each -> each.outcome().isDone()));
   }
 
   /**
@@ -370,13 +391,25 @@ public final class MapService {
     }
   }
 
-  private MapResponse createResponse(ClusterMap map, int sourceNodeId, MapRequest request) {
+  private MapResponse createResponse(
+      Replica current, ClusterMap map, int sourceNodeId, MapRequest request) {
     long knownVersion = request.getKnownVersion();
     if (!InitialMap.isFounded(map) || map.getVersion() < knownVersion) {
       // The caller retries here, until the newer copy has been logged.
       return MapResponse.newBuilder().setLeaderNodeId(nodeId).build();
     }
     MapResponse.Builder response = MapResponse.newBuilder().setIsLeader(true);
+    if (map.getFeatureVersion() >= FeatureVersion.V5) {
+      current
+          .group()
+          .readLeaderClock()
+          .ifPresent(
+              clock ->
+                  response
+                      .getLeaderTimeBuilder()
+                      .setTerm(clock.term())
+                      .setMillis(clock.stampMillis()));
+    }
     if (map.getVersion() == knownVersion) {
       return response.build();
     }

@@ -7,6 +7,7 @@ import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.LeaderTime;
 import io.homeward.protocol.cluster.MapReplacement;
 import io.homeward.protocol.cluster.MapResume;
 import io.homeward.protocol.consensus.ResumeMark;
@@ -36,11 +37,16 @@ final class MapStateMachine implements StateMachine<MapReplacement, ClusterMap> 
   public ClusterMap applyCommand(
       KeyValueBatch batch, EntryContext context, MapReplacement command) {
     if (command.getMap().getVersion() > map.getVersion()
-        && (!command.hasExpectedVersion() || command.getExpectedVersion() == map.getVersion())) {
+        && (!command.hasExpectedVersion() || command.getExpectedVersion() == map.getVersion())
+        && (!command.hasDeadline() || isInTime(context, command.getDeadline()))) {
       map = command.getMap();
       batch.put(MAP_KEY, map.toByteArray());
     }
     return map;
+  }
+
+  private static boolean isInTime(EntryContext context, LeaderTime deadline) {
+    return context.term() == deadline.getTerm() && context.stampMillis() <= deadline.getMillis();
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.object.VersionId;
+import io.homeward.protocol.object.WriteCondition;
 import io.homeward.shard.api.BucketRef;
 import java.util.Optional;
 
@@ -22,6 +23,13 @@ public record VersionAccess(GatewayContext context) {
    */
   public BucketAccess restrictAccess(BucketAccess access) {
     return isSupported() ? access : access.requireCurrentMap();
+  }
+
+  /** Returns {@code condition} without what the shards cannot evaluate yet. */
+  public WriteCondition limitCondition(WriteCondition condition) {
+    return context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V5
+        ? condition
+        : condition.toBuilder().clearRequiredSource().build();
   }
 
   /** Call it for each attempt, because the bucket may have been created again since the last. */

@@ -39,6 +39,8 @@ public final class AdminRouter {
   private static final int METHOD_NOT_ALLOWED = 405;
   private static final int INTERNAL_ERROR = 500;
 
+  private static final ScopedValue<AccessKey> CALLER = ScopedValue.newInstance();
+
   private final AdminAuthenticator authenticator;
   private final AdminForwarder forwarder;
   private final Map<String, Function<AdminRequest, HttpReply>> routes = new ConcurrentHashMap<>();
@@ -53,6 +55,11 @@ public final class AdminRouter {
       AdminForwarder forwarder) {
     this.forwarder = forwarder;
     authenticator = new AdminAuthenticator(view, survey::confirmSnapshot, epochMillis);
+  }
+
+  /** Returns the key of the request whose method's handler runs on this thread, or throws. */
+  public static AccessKey getCaller() {
+    return CALLER.get();
   }
 
   /**
@@ -148,7 +155,9 @@ public final class AdminRouter {
             logChange(
                 "key=%s calls %s with %s".formatted(caller.getId(), method.path(), parameters));
           }
-          return HttpReply.createJson(HttpReply.OK, handler.apply(caller, parameters));
+          return HttpReply.createJson(
+              HttpReply.OK,
+              ScopedValue.where(CALLER, caller).call(() -> handler.apply(caller, parameters)));
         });
   }
 
@@ -258,6 +267,7 @@ public final class AdminRouter {
           switch (e.getReason()) {
             case UNAVAILABLE -> AdminException.UNAVAILABLE;
             case NOT_FOUND -> AdminException.NOT_FOUND;
+            case ACCESS_DENIED -> AdminException.UNAUTHORIZED;
             default -> AdminException.BAD_REQUEST;
           };
       case IndexException _, RpcException _, ConsensusException _ -> AdminException.UNAVAILABLE;

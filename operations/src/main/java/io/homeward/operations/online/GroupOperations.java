@@ -78,7 +78,7 @@ public final class GroupOperations {
         return Progress.createRunning(
             "Moving a replica of shard %d.".formatted(movingGroupId.get()));
       }
-      if (context.cluster().getTopology().startBalancingMove().join()) {
+      if (context.services().topology().startBalancingMove().join()) {
         return Progress.createRunning("Starting to move an index replica.");
       }
     }
@@ -146,7 +146,7 @@ public final class GroupOperations {
               || move.groupId() != ClusterSnapshot.MAP_GROUP_ID,
           "A move to node=%s would put a majority of the map's voters into one region",
           move.to());
-      context.cluster().getTopology().moveVoter(move.groupId(), sourceNodeId, targetNodeId).join();
+      context.services().topology().moveVoter(move.groupId(), sourceNodeId, targetNodeId).join();
     }
     return getPlacement(move.groupId()).getLeavingNodeIdsList().contains(sourceNodeId)
         ? Progress.createRunning(

@@ -3,7 +3,6 @@ package io.homeward.operations.online;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.homeward.cluster.topology.Topology;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminMessages.LostRemoval;
@@ -26,11 +25,9 @@ public final class NodeOperations {
   private static final Duration INDEX_DELETION_POLL_INTERVAL = Duration.ofMillis(200);
 
   private final OperationsContext context;
-  private final Topology topology;
 
   public NodeOperations(OperationsContext context) {
     this.context = context;
-    topology = context.cluster().getTopology();
   }
 
   public void registerRoutes(AdminRouter router) {
@@ -63,7 +60,7 @@ public final class NodeOperations {
     Node node = context.getNode(step.name());
     if (node.getState() == NodeState.NODE_STATE_ACTIVE) {
       checkArgument(step.checkpoint() == 0, "The decommission was cancelled");
-      topology.startDecommission(node.getId()).join();
+      context.services().topology().startDecommission(node.getId()).join();
     }
     if (node.getState() != NodeState.NODE_STATE_REMOVED) {
       long version =
@@ -75,7 +72,11 @@ public final class NodeOperations {
                 .formatted(node.getName(), drain.describe(), drain.describeObstacle()),
             version);
       }
-      topology.finishDecommission(node.getId(), awaitDeletedIndex(node)).join();
+      context
+          .services()
+          .topology()
+          .finishDecommission(node.getId(), awaitDeletedIndex(node))
+          .join();
     }
     return Progress.createDone("Node %s is removed and can be stopped.".formatted(node.getName()));
   }
@@ -101,12 +102,12 @@ public final class NodeOperations {
     checkArgument(
         context.getSnapshot().featureVersion() >= FeatureVersion.V4,
         "confirm-wiped needs feature version 4; upgrade every node first");
-    topology.markNodeWiped(context.getNode(step.name()).getName()).join();
+    context.services().topology().markNodeWiped(context.getNode(step.name()).getName()).join();
     return Progress.createDone("Erasures now count node %s as wiped.".formatted(step.name()));
   }
 
   private Progress cancelDecommission(Step step) {
-    topology.cancelDecommission(context.getNode(step.name()).getId()).join();
+    context.services().topology().cancelDecommission(context.getNode(step.name()).getId()).join();
     return Progress.createDone("Node %s is active.".formatted(step.name()));
   }
 
@@ -119,7 +120,7 @@ public final class NodeOperations {
           "node=%s is not known to be down; use `node decommission` for a node that runs, or --force for one that is not trusted",
           node.getName());
       new DataAtRisk(context, List.of(node)).checkConsent(removal);
-      topology.removeNode(node.getId()).join();
+      context.services().topology().removeNode(node.getId()).join();
       return Progress.createRunning("Node %s is removed.".formatted(node.getName()));
     }
     Totals totals = NodeDrain.fetchTotals(context);

@@ -26,11 +26,9 @@ import java.util.List;
 /** The steps that add and remove regions. They block. */
 public final class RegionOperations {
   private final OperationsContext context;
-  private final Topology topology;
 
   public RegionOperations(OperationsContext context) {
     this.context = context;
-    topology = context.cluster().getTopology();
   }
 
   public void registerRoutes(AdminRouter router) {
@@ -85,7 +83,7 @@ public final class RegionOperations {
                   downNotice));
     }
     if (request.shardCount() != 0 && shardCount == 0) {
-      topology.addHomeRegion(name, request.shardCount()).join();
+      context.services().topology().addHomeRegion(name, request.shardCount()).join();
       return Progress.createRunning("Created %d shards.".formatted(request.shardCount()));
     }
     boolean areShardsHealthy =
@@ -104,7 +102,7 @@ public final class RegionOperations {
     RegionState state = getState(name);
     if (state == RegionState.REGION_STATE_ACTIVE) {
       checkArgument(step.checkpoint() == 0, "The removal was cancelled");
-      topology.setRegionState(name, RegionState.REGION_STATE_DRAINING).join();
+      context.services().topology().setRegionState(name, RegionState.REGION_STATE_DRAINING).join();
     }
     ClusterSnapshot snapshot = context.getSnapshot();
     if (!snapshot.getNodes(name).isEmpty()) {
@@ -116,13 +114,17 @@ public final class RegionOperations {
                 .formatted(name, drain.extentReplicaCount(), drain.describeObstacle()),
             version);
       }
-      topology.setRegionState(name, RegionState.REGION_STATE_REMOVED).join();
+      context.services().topology().setRegionState(name, RegionState.REGION_STATE_REMOVED).join();
     }
     return Progress.createDone("Region %s is removed; its nodes can be stopped.".formatted(name));
   }
 
   private Progress cancelRemoval(Step step) {
-    topology.setRegionState(step.name(), RegionState.REGION_STATE_ACTIVE).join();
+    context
+        .services()
+        .topology()
+        .setRegionState(step.name(), RegionState.REGION_STATE_ACTIVE)
+        .join();
     return Progress.createDone("Region %s is active.".formatted(step.name()));
   }
 
@@ -135,14 +137,14 @@ public final class RegionOperations {
           removal.acceptDataLoss() && removal.force()
               ? ""
               : getDataAtRisk(name).describeRemainingCopies(name));
-      context.cluster().removeLostHome(name).join();
+      context.services().topology().setRegionState(name, RegionState.REGION_STATE_LOST).join();
     } else if (getState(name) != RegionState.REGION_STATE_LOST) {
       checkArgument(
           NodeReports.collect(context).getStates(name).isEmpty(),
           "region=%s is reachable; use `region remove`, which drains it first",
           name);
       getDataAtRisk(name).checkConsent(removal);
-      topology.setRegionState(name, RegionState.REGION_STATE_LOST).join();
+      context.services().topology().setRegionState(name, RegionState.REGION_STATE_LOST).join();
     }
     if (!context.getSnapshot().isAccessEnforced()) {
       return Progress.createRunning(describeFencing(NodeReports.collect(context), name));

@@ -223,7 +223,7 @@ public final class RollingRestart {
 
   /** Returns a map version that has the change. */
   private long changeNodes(UnaryOperator<Node.Builder> change) {
-    return context.cluster().getTopology().changeNodes(change).join().getVersion();
+    return context.services().topology().changeNodes(change).join().getVersion();
   }
 
   private static Node.Builder clearMarks(Node.Builder node) {

@@ -3,6 +3,7 @@ package io.homeward.s3.operation;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.SourceVersion;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.s3.wire.EntityTags;
 import io.homeward.s3.wire.Extensions;
@@ -68,6 +69,18 @@ public final class Conditions {
           "The key's current version does not meet If-Match or If-None-Match");
     }
     return WriteCondition.newBuilder().setRequiredVersion(info.getVersion()).build();
+  }
+
+  /** Returns {@code condition}, which also fails once the key's version {@code info} changes. */
+  public static WriteCondition requireSource(
+      WriteCondition condition, ObjectInfo info, boolean comparesTags) {
+    return condition.toBuilder()
+        .setRequiredSource(
+            SourceVersion.newBuilder()
+                .setNumber(info.getVersion())
+                .setComparesTags(comparesTags)
+                .addAllTags(comparesTags ? info.getMetadata().getTagsList() : List.of()))
+        .build();
   }
 
   /**

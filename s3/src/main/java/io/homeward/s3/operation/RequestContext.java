@@ -1,6 +1,7 @@
 package io.homeward.s3.operation;
 
 import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.BucketChangeCaller;
 import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.RequestDeadline;
 import io.homeward.protocol.cluster.AccessKey;
@@ -99,6 +100,10 @@ public record RequestContext(
   /** Starts a change to the cluster map after {@link #refreshAuthorization}. */
   public <T> CompletableFuture<T> changeMap(Supplier<CompletableFuture<T>> change) {
     return refreshAuthorization().thenCompose(_ -> change.get());
+  }
+
+  public BucketChangeCaller getBucketChangeCaller() {
+    return new BucketChangeCaller(caller.getAccessKeyId(), deadline);
   }
 
   public CompletableFuture<BucketAccess> findVisibleBucket() {

@@ -95,7 +95,7 @@ public final class S3Exception extends RuntimeException {
       case INVALID_REQUEST -> S3Error.INVALID_REQUEST;
       case ACCESS_WITHDRAWN, ACCESS_DENIED -> S3Error.ACCESS_DENIED;
       case CLIENT_DISCONNECTED -> S3Error.REQUEST_TIMEOUT;
-      case SLOW_DOWN -> S3Error.SLOW_DOWN;
+      case SLOW_DOWN, SOURCE_CHANGED -> S3Error.SLOW_DOWN;
       case UNAVAILABLE -> S3Error.SERVICE_UNAVAILABLE;
     };
   }

@@ -109,9 +109,11 @@ final class ObjectTable {
     if (status != IndexStatus.INDEX_STATUS_OK) {
       throw new IndexException(
           status,
-          status == IndexStatus.INDEX_STATUS_NO_SUCH_KEY
-              ? "The key of an If-Match write does not exist"
-              : "The key's current version does not meet If-Match or If-None-Match");
+          switch (status) {
+            case INDEX_STATUS_NO_SUCH_KEY -> "The key of an If-Match write does not exist";
+            case INDEX_STATUS_SOURCE_CHANGED -> "The source changed during the copy";
+            default -> "The key's current version does not meet If-Match or If-None-Match";
+          });
     }
     return addVersion(batch, time, key, row, segments);
   }

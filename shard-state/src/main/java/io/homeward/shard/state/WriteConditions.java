@@ -3,6 +3,7 @@ package io.homeward.shard.state;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.SourceVersion;
 import io.homeward.protocol.object.WriteCondition;
 import java.util.HexFormat;
 import java.util.List;
@@ -14,6 +15,9 @@ final class WriteConditions {
 
   /** A key whose newest version is a delete marker counts as absent. */
   static IndexStatus evaluateOnCurrent(WriteCondition condition, KeyRows key) {
+    if (condition.hasRequiredSource() && !hasSource(key, condition.getRequiredSource())) {
+      return IndexStatus.INDEX_STATUS_SOURCE_CHANGED;
+    }
     return evaluateCondition(
         condition, key, key.findCurrent(), IndexStatus.INDEX_STATUS_NO_SUCH_KEY);
   }
@@ -39,6 +43,13 @@ final class WriteConditions {
     return matchesEtag(etags, row.getInfo()) && hasRequiredVersion && !condition.getIfAbsent()
         ? IndexStatus.INDEX_STATUS_OK
         : IndexStatus.INDEX_STATUS_PRECONDITION_FAILED;
+  }
+
+  private static boolean hasSource(KeyRows key, SourceVersion source) {
+    ObjectRow row = key.findByNumber(source.getNumber());
+    return row != null
+        && (!source.getComparesTags()
+            || row.getInfo().getMetadata().getTagsList().equals(source.getTagsList()));
   }
 
   private static boolean hasNewestVersion(KeyRows key, long requiredVersion) {

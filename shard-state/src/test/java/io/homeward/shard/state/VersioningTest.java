@@ -15,9 +15,12 @@ import io.homeward.protocol.index.FoundKey;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.PutObject;
+import io.homeward.protocol.index.PutTags;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.ScanRequest;
 import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.SourceVersion;
+import io.homeward.protocol.object.Tag;
 import io.homeward.protocol.object.VersionId;
 import io.homeward.protocol.object.WriteCondition;
 import java.util.ArrayList;
@@ -27,6 +30,33 @@ import org.junit.jupiter.api.Test;
 /** The cases of versioning that {@link VersionModelTest} does not generate. */
 class VersioningTest {
   private final TestShard shard = new TestShard();
+
+  @Test
+  void refusesACopyWhoseNoncurrentNullSourceIsReplaced() {
+    var source = SourceVersion.newBuilder().setNumber(shard.putObject("key", 1).getVersion());
+    shard.setVersioning(VERSIONING_STATE_ENABLED);
+    shard.putObject("key", 2);
+    assertThat(putCopy(source)).isEqualTo(IndexStatus.INDEX_STATUS_OK);
+    shard.setVersioning(VERSIONING_STATE_SUSPENDED);
+    long expectedVersion = shard.putObject("key", 3).getVersion();
+
+    assertThat(putCopy(source)).isEqualTo(IndexStatus.INDEX_STATUS_SOURCE_CHANGED);
+    assertThat(getCurrent().getVersion()).isEqualTo(expectedVersion);
+  }
+
+  @Test
+  void refusesACopyWhoseSourceHasOtherTags() {
+    var source =
+        SourceVersion.newBuilder()
+            .setNumber(shard.putObject("key", 1).getVersion())
+            .setComparesTags(true);
+    var tag = Tag.newBuilder().setKey("state").setValue("keep");
+    shard.applyWrite(
+        shard.createWrite(BUCKET_ID).setPutTags(PutTags.newBuilder().setKey("key").addTags(tag)));
+
+    assertThat(putCopy(source)).isEqualTo(IndexStatus.INDEX_STATUS_SOURCE_CHANGED);
+    assertThat(putCopy(source.addTags(tag))).isEqualTo(IndexStatus.INDEX_STATUS_OK);
+  }
 
   @Test
   void ignoresSettingsOfAnOlderGeneration() {
@@ -201,6 +231,11 @@ class VersioningTest {
     return applyDelete(
         createVersionDelete("key", version)
             .setCondition(WriteCondition.newBuilder().addIfMatchEtags(etag)));
+  }
+
+  private IndexStatus putCopy(SourceVersion.Builder source) {
+    var condition = WriteCondition.newBuilder().setRequiredSource(source);
+    return shard.putObject(shard.createPut("key", 1).setCondition(condition)).getStatus();
   }
 
   private IndexStatus applyDelete(DeleteObject.Builder delete) {

@@ -32,7 +32,10 @@ public final class BucketConfigurationOperations {
             (bucket, document) -> {
               CorsRules.parse(document);
               return context.changeMap(
-                  () -> context.store().setBucketCors(bucket, document, context.deadline()));
+                  () ->
+                      context
+                          .store()
+                          .setBucketCors(bucket, document, context.getBucketChangeCaller()));
             })
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.OK));
   }
@@ -43,7 +46,10 @@ public final class BucketConfigurationOperations {
         .thenCompose(
             access ->
                 context.changeMap(
-                    () -> context.store().setBucketCors(access.bucket(), "", context.deadline())))
+                    () ->
+                        context
+                            .store()
+                            .setBucketCors(access.bucket(), "", context.getBucketChangeCaller())))
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
   }
 
@@ -61,7 +67,10 @@ public final class BucketConfigurationOperations {
             (bucket, document) -> {
               BucketPolicy.parse(document, bucket.getName());
               return context.changeMap(
-                  () -> context.store().setBucketPolicy(bucket, document, context.deadline()));
+                  () ->
+                      context
+                          .store()
+                          .setBucketPolicy(bucket, document, context.getBucketChangeCaller()));
             })
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
   }
@@ -72,7 +81,10 @@ public final class BucketConfigurationOperations {
         .thenCompose(
             access ->
                 context.changeMap(
-                    () -> context.store().setBucketPolicy(access.bucket(), "", context.deadline())))
+                    () ->
+                        context
+                            .store()
+                            .setBucketPolicy(access.bucket(), "", context.getBucketChangeCaller())))
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
   }
 

@@ -65,7 +65,10 @@ public final class BucketOperations {
         .thenCompose(
             access ->
                 context.changeMap(
-                    () -> context.store().deleteBucket(access.bucket(), context.deadline())))
+                    () ->
+                        context
+                            .store()
+                            .deleteBucket(access.bucket(), context.getBucketChangeCaller())))
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
   }
 
@@ -153,7 +156,7 @@ public final class BucketOperations {
       VersioningOperations.checkSupported(store, "Tagging a bucket");
     }
     return store
-        .createBucket(name, configuration.homeRegion(), context.deadline())
+        .createBucket(name, configuration.homeRegion(), context.getBucketChangeCaller())
         .thenCompose(
             bucket ->
                 tags.isEmpty()
@@ -161,7 +164,7 @@ public final class BucketOperations {
                     : store.changeBucketSettings(
                         bucket,
                         settings -> settings.clearTags().addAllTags(tags),
-                        context.deadline()));
+                        context.getBucketChangeCaller()));
   }
 
   private static Configuration parseConfiguration(String document) {
@@ -169,7 +172,7 @@ public final class BucketOperations {
       return new Configuration("", List.of());
     }
     XmlElement root = XmlElement.parse(document, "CreateBucketConfiguration");
-    root.checkChildNames(Set.of("LocationConstraint", "Tags"));
+    root.checkContent(Set.of("LocationConstraint", "Tags"));
     String region = root.getChildText("LocationConstraint").trim();
     return new Configuration(
         region.equals("auto") ? "" : region,

@@ -56,7 +56,7 @@ public final class SettingsRequests {
                                       .changeBucketSettings(
                                           access.bucket(),
                                           settings -> store.accept(settings, value),
-                                          context.deadline())
+                                          context.getBucketChangeCaller())
                                       .thenApply(_ -> value);
                                 })));
   }
@@ -82,7 +82,8 @@ public final class SettingsRequests {
     return changeMap(
         context,
         featureName,
-        () -> context.store().changeBucketSettings(bucket, change, context.deadline()));
+        () ->
+            context.store().changeBucketSettings(bucket, change, context.getBucketChangeCaller()));
   }
 
   private static <T> CompletableFuture<T> changeMap(

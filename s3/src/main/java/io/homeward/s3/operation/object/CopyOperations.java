@@ -94,8 +94,9 @@ public final class CopyOperations {
   }
 
   /**
-   * Commits only while the version that was read is current, since the copy would otherwise undo a
-   * concurrent write. After a conflict it evaluates all conditions again, on the new version.
+   * Commits only while the source's name selects the version that was read, with the tags that were
+   * copied, since the copy would otherwise undo a concurrent write. After a conflict it evaluates
+   * all conditions again, on the new version.
    */
   private static CompletableFuture<S3Response> copyOntoSource(
       RequestContext context,
@@ -107,28 +108,33 @@ public final class CopyOperations {
     var isSourceCurrent = new AtomicBoolean();
     Function<ObjectReader, CompletableFuture<S3Response>> copy =
         reader -> {
-          if (reader.getInfo().getIsNoncurrent()) {
-            return copyToObject(context, access, reader, newMetadata, condition);
+          ObjectInfo info = reader.getInfo();
+          if (!info.getIsNoncurrent()) {
+            checkSelfCopy(newMetadata, access.encryption());
+            isSourceCurrent.set(true);
           }
-          checkSelfCopy(newMetadata, access.encryption());
-          isSourceCurrent.set(true);
+          WriteCondition keyCondition =
+              info.getIsNoncurrent() ? condition : Conditions.requireVersion(condition, info);
           return copyToObject(
               context,
               access,
               reader,
               newMetadata,
-              Conditions.requireVersion(condition, reader.getInfo()));
+              Conditions.requireSource(keyCondition, info, !TagOperations.replacesTags(context)));
         };
     return useSource(context, source, new ByteSelection.All(), copy)
         .exceptionallyCompose(
             failure -> {
-              if (!isSourceCurrent.get()
-                  || !hasReason(failure, ObjectStoreException.Reason.PRECONDITION_FAILED)) {
+              boolean isConflict =
+                  hasReason(failure, ObjectStoreException.Reason.SOURCE_CHANGED)
+                      || (isSourceCurrent.get()
+                          && hasReason(failure, ObjectStoreException.Reason.PRECONDITION_FAILED));
+              if (!isConflict) {
                 return CompletableFuture.failedFuture(failure);
               }
               if (attemptNumber == MAX_SELF_COPY_ATTEMPT_COUNT) {
                 throw S3Error.SLOW_DOWN.createException(
-                    "The object was replaced during each of %d attempts to copy it onto itself",
+                    "The object changed during each of %d attempts to copy it onto itself",
                     attemptNumber);
               }
               context.deadline().restart();
