@@ -25,26 +25,14 @@ their proposal applies only to that version.
 **Cost.** One `getsockopt` per write and per copied chunk. A client that closes its connection
 without waiting for the answer usually stores nothing.
 
-## What cannot be fixed
+## What remained
 
-A write that its client abandons can still follow that client's next write, in two cases.
+This fix left two cases, and called both impossible to fix. That was wrong for a commit that is already
+on the link; see [the later fix](abandoned-commit-overtook-next-write.md). It also missed
+[resends](write-resent-after-disconnect.md).
 
 **The close does not reach the gateway**, because the network delays it or a proxy hides it. The store
 then receives the same bytes at the same times as in a run where two clients wrote, and the delayed
 request was sent after the other's answer. In that run the late write must win. S3 requests carry no
 client identity or sequence number, and `x-amz-date` is a client's wall clock in whole seconds.
-
-**The commit is already on the link** (`AbandonedWriteTest`, an expected failure). The next write can
-reach the shard through another gateway before anything that the first gateway sends after the close.
-The leader then sees a write, followed by a commit from afar. That commit is either abandoned, or it
-began just after the write's answer and must win. Its send time would tell, but is known only to
-within a round trip, unless safety depends on synchronized clocks (I4).
-
-| Option | Why it is no fix |
-|---|---|
-| Send an abort at the close, or stop resending | The abort travels behind the commit. |
-| Have the leader ask the gateway before it logs a commit | A second round trip for every write. |
-| Ask only if the key changed since the commit may have been sent | A second round trip for quick overwrites, and tombstones for deletes. A close during that answer's flight leaves the same race. |
-
-The commit's deadline limits the second case to 4.7 s. A client that needs more uses `If-Match`, or
-waits for the answer, after which no write can land (I3).
+A client that needs more uses `If-Match`, or waits for the answer, after which no write can land (I3).

@@ -14,6 +14,11 @@ public final class ClockRates {
     return (long) (millis * (1 - MAX_RATE_ERROR)) - 1;
   }
 
+  /** Like {@link #getMinElapsedMillis}, for readings without rounding. It may be negative. */
+  public static long getMinElapsedNanos(long nanos) {
+    return nanos - (long) Math.ceil(Math.abs((double) nanos) * MAX_RATE_ERROR);
+  }
+
   /** Returns the most that another clock advances while this one advances {@code millis}. */
   public static double getMaxElapsedMillis(double millis) {
     return millis * (1 + MAX_RATE_ERROR) + 1;

@@ -51,12 +51,16 @@ public final class RequestDeadline {
     resumedNanos = lastByteNanos;
   }
 
+  public boolean isClientConnected() {
+    return isClientConnected.getAsBoolean();
+  }
+
   /**
    * Throws {@code CLIENT_DISCONNECTED} if the client has closed its connection. A write must not
    * start then, because it could replace the client's next write.
    */
   public void checkClientConnected() {
-    if (!isClientConnected.getAsBoolean()) {
+    if (!isClientConnected()) {
       throw new ObjectStoreException(
           Reason.CLIENT_DISCONNECTED, "The client closed the connection.");
     }

@@ -31,8 +31,16 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends requests for one bucket to one gateway, and checks every answer. */
-record CheckedClient(SimulatedCluster cluster, SimulatedNode.NodeProcess process, Bucket bucket) {
+record CheckedClient(
+    SimulatedCluster cluster,
+    SimulatedNode.NodeProcess process,
+    Bucket bucket,
+    ClientConnection connection) {
   private static final int WRITE_SIZE = 64 << 10;
+
+  CheckedClient(SimulatedCluster cluster, SimulatedNode.NodeProcess process, Bucket bucket) {
+    this(cluster, process, bucket, new ClientConnection(RemovedFence.NONE));
+  }
 
   static CompletableFuture<CheckedClient> connect(
       SimulatedCluster cluster, SimulatedNode.NodeProcess process, String bucketName) {
@@ -44,6 +52,10 @@ record CheckedClient(SimulatedCluster cluster, SimulatedNode.NodeProcess process
 
   static boolean hasReason(Throwable failure, Reason reason) {
     return Futures.unwrap(failure) instanceof ObjectStoreException e && e.getReason() == reason;
+  }
+
+  CheckedClient withConnection(ClientConnection newConnection) {
+    return new CheckedClient(cluster, process, bucket, newConnection);
   }
 
   ObjectStore getStore() {
@@ -140,6 +152,7 @@ record CheckedClient(SimulatedCluster cluster, SimulatedNode.NodeProcess process
   /** Records the answer to {@code write}, and checks it against the write's effect. */
   CompletableFuture<Void> checkAnswer(ClientWrite write, CompletableFuture<?> answer) {
     write.answeredNanos = ClientWrite.UNANSWERED;
+    write.connection = connection;
     return answer
         .thenAccept(_ -> {})
         .whenComplete(
@@ -149,7 +162,8 @@ record CheckedClient(SimulatedCluster cluster, SimulatedNode.NodeProcess process
                 cluster.violations.check(
                     write.isApplied, "P1: %s succeeded without effect", write.tag);
               } else if (hasReason(failure, Reason.PRECONDITION_FAILED)
-                  || hasReason(failure, Reason.NO_SUCH_KEY)) {
+                  || hasReason(failure, Reason.NO_SUCH_KEY)
+                  || hasReason(failure, Reason.CLIENT_DISCONNECTED)) {
                 write.isRejected = true;
                 cluster.violations.check(
                     !write.isApplied, "I3: %s was applied but rejected", write.tag);
@@ -221,6 +235,9 @@ record CheckedClient(SimulatedCluster cluster, SimulatedNode.NodeProcess process
   }
 
   BucketAccess createAccess() {
-    return new BucketAccess(bucket, TestMaps.ADMIN_KEY, new RequestDeadline(process.scheduler()));
+    return new BucketAccess(
+        bucket,
+        TestMaps.ADMIN_KEY,
+        new RequestDeadline(process.scheduler(), connection::checkConnected));
   }
 }

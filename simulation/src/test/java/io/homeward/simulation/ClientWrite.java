@@ -16,6 +16,9 @@ final class ClientWrite {
   long answeredNanos = UNANSWERED;
   boolean isApplied;
 
+  /** That of the latest request for this write. */
+  ClientConnection connection = new ClientConnection(RemovedFence.NONE);
+
   /** The answer said that the write had no effect. */
   boolean isRejected;
 

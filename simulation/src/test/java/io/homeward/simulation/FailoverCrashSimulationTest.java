@@ -243,8 +243,9 @@ class FailoverCrashSimulationTest {
     return command.getWrite().getPutObject().getAwaitedNumber() != 0;
   }
 
+  /** Only a copier reads the source's extents in the background from the target's region. */
   private boolean isCopierRead(SimulatedNetwork.Message message) {
-    return message.sourceNodeId() == copierNodeId
+    return cluster.getRegion(message.sourceNodeId()).equals(target)
         && message.body() instanceof ReadRequest read
         && read.getBackground()
         && cluster.getHomeRegion(ExtentIds.getShardId(read.getKey().getExtentId())).equals(source);
@@ -256,6 +257,10 @@ class FailoverCrashSimulationTest {
         && request.getQuery().getStandby().hasAwaitedPage()
         && !request.getIsForwarded()
         && cluster.getRegion(message.sourceNodeId()).equals(target)) {
+      copierNodeId = message.sourceNodeId();
+    }
+    // A copier on its shard's leader asks for the awaited bytes without a message.
+    if (event instanceof SimulatedNetwork.Message message && isCopierRead(message)) {
       copierNodeId = message.sourceNodeId();
     }
     if (pendingSteps.removeIf(step -> step.matches().test(event))) {

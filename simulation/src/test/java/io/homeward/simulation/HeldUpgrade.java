@@ -38,7 +38,11 @@ final class HeldUpgrade {
     if (message.isRequest()) {
       checkKnown((Message) message.body(), field -> field.getRealContainingOneof() != null);
     }
-    return isHeld && message.methodName().equals(ClusterMethods.PREPARE_FEATURE_VERSION.name());
+    return isHeld && preparesUpgrade(message);
+  }
+
+  static boolean preparesUpgrade(SimulatedNetwork.Message message) {
+    return message.methodName().equals(ClusterMethods.PREPARE_FEATURE_VERSION.name());
   }
 
   private void checkKnown(Message message, Predicate<FieldDescriptor> isChecked) {

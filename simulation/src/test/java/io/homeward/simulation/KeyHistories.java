@@ -61,6 +61,11 @@ final class KeyHistories {
           "I3: %s overtook %s, which began after its answer",
           tag,
           earlier.write().tag);
+      violations.check(
+          earlier.write().startedNanos <= write.connection.closedNanos,
+          "I3: %s overtook %s, which began after its client had disconnected",
+          tag,
+          earlier.write().tag);
     }
     versions.add(new Version(versionNumber, clock.getNanoTime(), write, fragments));
   }

@@ -18,8 +18,8 @@ import io.homeward.shard.state.StandbyStreams;
 import io.homeward.shard.state.catalog.CatalogReader;
 
 /**
- * Disables one safety mechanism, to show that the simulation notices. Each rewrites commands on
- * their way from the log to the state machine, so production code has no switch for it.
+ * Disables one safety mechanism, to show that the simulation notices. Most rewrite commands on
+ * their way from the log to the state machine, so production code has no switch for them.
  */
 enum RemovedFence {
   NONE,
@@ -41,6 +41,10 @@ enum RemovedFence {
   EXPIRY_CONDITION,
   /** An acknowledgement trims the whole queue of changes. */
   DELIVERY_CURSOR,
+  /** A connection that a gateway has found open stays so. See {@link ClientConnection}. */
+  REPEATED_CONNECTION_CHECK,
+  /** Leaders ask for no second check, because the feature version is held at 4. */
+  WRITE_ORDER,
   /** A resume skips no id. */
   ID_SKIP;
 

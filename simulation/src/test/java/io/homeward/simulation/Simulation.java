@@ -56,6 +56,7 @@ final class Simulation {
   private boolean usesVersions;
   private @Nullable EventWorkload events;
   private @Nullable ErasureWorkload erasures;
+  private @Nullable DisconnectWorkload disconnects;
 
   /** Null unless the versioned bucket has lifecycle rules. */
   private ExpiryWorkload expiryWorkload;
@@ -68,7 +69,11 @@ final class Simulation {
             seed,
             removedFence,
             mix == FaultInjector.Mix.CHANGING_DEADLINES,
-            mix == FaultInjector.Mix.UPGRADE ? FeatureVersion.V3 : FeatureVersion.LATEST,
+            mix == FaultInjector.Mix.UPGRADE
+                ? FeatureVersion.V3
+                : removedFence == RemovedFence.WRITE_ORDER
+                    ? FeatureVersion.V4
+                    : FeatureVersion.LATEST,
             Set.of(
                         FaultInjector.Mix.LOST_REGION,
                         FaultInjector.Mix.STANDBY,
@@ -123,6 +128,15 @@ final class Simulation {
   String runWithErasure() {
     erasures = new ErasureWorkload(cluster, workloads.getFirst());
     return run() + " erasedCount=" + erasures.checkedObjectCount;
+  }
+
+  /** Like {@link #run}, with clients that disconnect and write again. */
+  String runWithDisconnects() {
+    disconnects = new DisconnectWorkload(cluster, workloads.getFirst());
+    if (cluster.removedFence == RemovedFence.WRITE_ORDER) {
+      cluster.dropRules.add(HeldUpgrade::preparesUpgrade);
+    }
+    return run() + " disconnectCount=" + disconnects.disconnectCount;
   }
 
   /** Returns a summary that depends on every step, or throws an error that names the seed. */
@@ -193,6 +207,9 @@ final class Simulation {
     }
     if (erasures != null) {
       erasures.startRandomRequest();
+    }
+    if (disconnects != null) {
+      disconnects.startRandomRequest();
     }
   }
 

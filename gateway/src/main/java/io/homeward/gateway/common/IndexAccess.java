@@ -79,6 +79,10 @@ public final class IndexAccess {
         .whenComplete((_, _) -> access.deadline().endWait())
         .exceptionallyCompose(
             failure -> {
+              if (Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_EXPIRED)) {
+                // The index client aborts the write of a client that has disconnected.
+                access.deadline().checkClientConnected();
+              }
               if (Futures.unwrap(failure) instanceof IndexException refusal
                   && refusal.isRepairing()
                   && context.getNanoTime() - repairDeadlineNanos < 0) {
@@ -184,7 +188,8 @@ public final class IndexAccess {
         OptionalLong.of(access.deadline().startWait()),
         snapshot.featureVersion() >= FeatureVersion.V4
             ? access.requester()
-            : Requester.getDefaultInstance());
+            : Requester.getDefaultInstance(),
+        access.deadline()::isClientConnected);
   }
 
   private static boolean grantsSame(AccessKey current, AccessKey original) {

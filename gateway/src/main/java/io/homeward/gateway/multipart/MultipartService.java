@@ -2,10 +2,12 @@ package io.homeward.gateway.multipart;
 
 import com.google.common.hash.Hashing;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.NearbyInspection;
 import io.homeward.gateway.upload.Committers;
 import io.homeward.gateway.upload.Upload.Committer;
+import io.homeward.gateway.upload.Upload.Content;
 import io.homeward.gateway.upload.UploadService;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.VersionNames;
@@ -13,6 +15,8 @@ import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.gateway.AddPartExtentsRequest;
 import io.homeward.protocol.gateway.InspectPartExtentsRequest;
+import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.ListPartsRequest;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.UploadCompletion;
@@ -20,7 +24,9 @@ import io.homeward.protocol.storage.InspectReplicasResponse;
 import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.TrafficClass;
+import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.client.IndexClient;
+import io.homeward.shard.client.PendingWrite;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -49,18 +55,17 @@ public final class MultipartService {
 
   public Committer<PartInfo> createPartCommitter(String key, String uploadId, int partNumber) {
     Committer<PartInfo> committer = Committers.forPart(index, key, uploadId, partNumber);
-    return (sessionId, bucket, content) -> {
-      long uploadHash = hashUpload(bucket.bucketId(), key, uploadId);
-      var request =
-          AddPartExtentsRequest.newBuilder()
-              .setUploadHash(uploadHash)
-              .addAllExtents(content.listNearbyExtents().get())
-              .build();
-      findDirectoryNodeId(uploadHash)
-          .ifPresent(
-              nodeId ->
-                  context.rpc().call(nodeId, PartDirectory.ADD_EXTENTS, request, ADD_OPTIONS));
-      return committer.submitWrite(sessionId, bucket, content);
+    return new Committer<>() {
+      @Override
+      public PendingWrite<PartInfo> submitWrite(long sessionId, BucketRef bucket, Content content) {
+        addPartExtents(hashUpload(bucket.bucketId(), key, uploadId), content);
+        return committer.submitWrite(sessionId, bucket, content);
+      }
+
+      @Override
+      public CompletableFuture<Void> checkTarget(BucketRef bucket) {
+        return checkUploadExists(bucket, key, uploadId);
+      }
     };
   }
 
@@ -79,6 +84,29 @@ public final class MultipartService {
                               sessionId, bucket, key, completion, isRecent ? replicas : List.of())
                           .thenApply(info -> VersionNames.addName(bucket.bucketId(), key, info));
                     }));
+  }
+
+  private void addPartExtents(long uploadHash, Content content) {
+    var request =
+        AddPartExtentsRequest.newBuilder()
+            .setUploadHash(uploadHash)
+            .addAllExtents(content.listNearbyExtents().get())
+            .build();
+    findDirectoryNodeId(uploadHash)
+        .ifPresent(
+            nodeId -> context.rpc().call(nodeId, PartDirectory.ADD_EXTENTS, request, ADD_OPTIONS));
+  }
+
+  /** An upload does not follow its bucket to another home. The commit handles other failures. */
+  private CompletableFuture<Void> checkUploadExists(BucketRef bucket, String key, String uploadId) {
+    return index
+        .listParts(bucket, ListPartsRequest.newBuilder().setKey(key).setUploadId(uploadId).build())
+        .<Void>thenApply(_ -> null)
+        .exceptionallyCompose(
+            failure ->
+                Failures.hasStatus(failure, IndexStatus.INDEX_STATUS_NO_SUCH_UPLOAD)
+                    ? CompletableFuture.failedFuture(failure)
+                    : CompletableFuture.completedFuture(null));
   }
 
   private CompletableFuture<List<ReplicaInfo>> inspectParts(long uploadHash) {

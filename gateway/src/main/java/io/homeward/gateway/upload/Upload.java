@@ -60,6 +60,11 @@ public final class Upload<T> implements UploadSink<T> {
   @FunctionalInterface
   public interface Committer<T> {
     PendingWrite<T> submitWrite(long sessionId, BucketRef bucket, Content content);
+
+    /** Fails if {@code bucket} would refuse any content, which then need not be moved there. */
+    default CompletableFuture<Void> checkTarget(BucketRef bucket) {
+      return CompletableFuture.completedFuture(null);
+    }
   }
 
   private final GatewayContext context;
@@ -67,6 +72,7 @@ public final class Upload<T> implements UploadSink<T> {
   private final IndexAccess indexAccess;
   private final Session session;
   private final BucketAccess access;
+  private final String key;
   private final UploadBody body;
   private final Committer<T> committer;
   private final UploadMover mover;
@@ -84,6 +90,7 @@ public final class Upload<T> implements UploadSink<T> {
       IndexAccess indexAccess,
       Session session,
       BucketAccess access,
+      String key,
       UploadBody body,
       Committer<T> committer,
       UploadMover mover) {
@@ -93,6 +100,7 @@ public final class Upload<T> implements UploadSink<T> {
     this.indexAccess = indexAccess;
     this.session = session;
     this.access = access;
+    this.key = key;
     this.body = body;
     this.committer = committer;
   }
@@ -112,9 +120,15 @@ public final class Upload<T> implements UploadSink<T> {
     return body.writeBytes(bytes);
   }
 
-  /** Writes all of {@code stream} and closes it. A failure aborts the upload. */
+  /** Writes all of {@code stream} and closes it. A failure or a disconnect aborts the upload. */
   public CompletableFuture<Void> writeStream(ExtentStream stream) {
-    return AsyncLoops.repeatWhile(stream::hasNext, () -> stream.readNext().thenCompose(this::write))
+    return AsyncLoops.repeatWhile(
+            stream::hasNext,
+            () ->
+                stream
+                    .readNext()
+                    .thenCompose(this::write)
+                    .thenRun(access.deadline()::checkClientConnected))
         .whenComplete(
             (_, failure) -> {
               stream.close();
@@ -181,8 +195,6 @@ public final class Upload<T> implements UploadSink<T> {
       Checksum checksum,
       List<ReplicaInfo> inspectedReplicas,
       long inspectedNanos) {
-    access.deadline().checkClientConnected();
-
     if (!session.acceptsUploads()) {
       return CompletableFuture.failedFuture(Failures.createSessionEnded());
     }
@@ -199,7 +211,7 @@ public final class Upload<T> implements UploadSink<T> {
             estimateTimeSinceLastByte(),
             inheritedSecret != null ? inheritedSecret : body.getSecret());
     if (!bucket.homeRegion().equals(access.bucket().getHomeRegion())) {
-      return mover.moveUpload(access, bucket, content, body.listExtents(), committer);
+      return mover.moveUpload(access, key, bucket, content, body.listExtents(), committer);
     }
     PendingWrite<T> write = committer.submitWrite(session.getId(), bucket, content);
     if (LOG.isDebugEnabled()) {

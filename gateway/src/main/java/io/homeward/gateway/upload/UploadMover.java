@@ -21,6 +21,7 @@ record UploadMover(UploadService uploads, SourceReader sources, RegionSelector r
   /** The caller keeps the ranges of {@code stored} until the result is done. */
   <T> CompletableFuture<T> moveUpload(
       BucketAccess access,
+      String key,
       BucketRef moved,
       Upload.Content stored,
       List<ExtentLocation> locations,
@@ -31,14 +32,17 @@ record UploadMover(UploadService uploads, SourceReader sources, RegionSelector r
             .setHomeRegion(moved.homeRegion())
             .build();
     return Failures.translate(
-        uploads
-            .beginTransfer(
-                access.withBucket(bucket),
-                /* key= */ "",
-                () -> regions.selectRegion(bucket),
-                stored.size(),
-                /* isCiphertext= */ stored.secret() != null,
-                committer)
+        committer
+            .checkTarget(moved)
+            .thenCompose(
+                _ ->
+                    uploads.beginTransfer(
+                        access.withBucket(bucket),
+                        key,
+                        () -> regions.selectRegion(bucket),
+                        stored.size(),
+                        /* isCiphertext= */ stored.secret() != null,
+                        committer))
             .thenCompose(
                 upload -> {
                   upload.inheritSecret(stored.secret());

@@ -169,6 +169,7 @@ public final class UploadService {
                   indexAccess,
                   writer.getSession(),
                   access,
+                  key,
                   body,
                   committer,
                   mover);
@@ -195,10 +196,7 @@ public final class UploadService {
                 .awaitWriter(bucket.homeRegion(), OptionalInt.empty(), access.deadline())
                 .thenApply(ChunkWriter::getSession)
                 .thenCompose(
-                    session -> {
-                      access.deadline().checkClientConnected();
-                      return session.watchForExpiry(write.apply(session.getId(), bucket));
-                    }));
+                    session -> session.watchForExpiry(write.apply(session.getId(), bucket))));
   }
 
   /**

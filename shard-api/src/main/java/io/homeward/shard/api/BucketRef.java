@@ -3,6 +3,7 @@ package io.homeward.shard.api;
 import io.homeward.common.Deadlines;
 import io.homeward.protocol.index.Requester;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * The bucket of a request.
@@ -11,6 +12,7 @@ import java.util.OptionalLong;
  * @param principalId what authorized the request, or 0 to subject it to every withdrawal of access
  * @param deadlineNanos when the client's request must have ended, if the call serves one
  * @param requester what the events of a write say about its request; empty before feature version 4
+ * @param isClientConnected whether the client still waits. Once it is false, it stays false.
  */
 public record BucketRef(
     long bucketId,
@@ -18,7 +20,8 @@ public record BucketRef(
     long mapVersion,
     long principalId,
     OptionalLong deadlineNanos,
-    Requester requester) {
+    Requester requester,
+    BooleanSupplier isClientConnected) {
   public BucketRef(long bucketId, String homeRegion, long mapVersion) {
     this(bucketId, homeRegion, mapVersion, 0, OptionalLong.empty());
   }
@@ -35,7 +38,8 @@ public record BucketRef(
         mapVersion,
         principalId,
         deadlineNanos,
-        Requester.getDefaultInstance());
+        Requester.getDefaultInstance(),
+        () -> true);
   }
 
   /**

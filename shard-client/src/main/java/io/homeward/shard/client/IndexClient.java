@@ -31,7 +31,8 @@ import java.util.concurrent.CompletableFuture;
  * a deadline. Call it only on its scheduler, where its futures complete too. Each future ends
  * within about 4 s, and fails with an {@link IndexException}.
  *
- * <p>Every write names a session of the bucket's home region. One session uses only one client.
+ * <p>Every write names a session of the bucket's home region. One session uses only one client. A
+ * write that is aborted because its bucket's client has disconnected fails with {@code EXPIRED}.
  */
 public interface IndexClient {
   /**

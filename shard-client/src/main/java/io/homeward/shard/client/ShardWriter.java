@@ -13,6 +13,7 @@ import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.api.IndexException;
 import io.homeward.shard.client.PendingWrite.Resolution;
 import io.homeward.shard.client.routing.IndexRouter;
+import io.homeward.shard.client.routing.ShardClock;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
@@ -20,11 +21,15 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * The commit protocol towards one shard. A write holds a request slot until the shard has logged
  * its result or its abort, so the shard always remembers the results that this client still needs.
+ * Every copy of a write follows a check of its client's connection, and tells the leader the time
+ * of that check.
  */
 final class ShardWriter {
   private static final int MAX_SLOT_COUNT = 16_384;
@@ -32,8 +37,35 @@ final class ShardWriter {
   private static final long MIN_RETRY_TIME_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration ABORT_RETRY_DELAY = Duration.ofMillis(100);
 
-  private record ActiveWrite(
-      Write.Builder write, long deadlineNanos, PendingWrite<CommandResult> outcome) {}
+  private final class ActiveWrite {
+    final Write.Builder write;
+    final long deadlineNanos;
+    final BooleanSupplier isClientConnected;
+    final PendingWrite<CommandResult> outcome;
+
+    /** The time just before the last check of the client's connection. */
+    long connectedNanos;
+
+    /** How many requests the current sequence has had. */
+    int copyCount;
+
+    ActiveWrite(
+        Write.Builder write,
+        long deadlineNanos,
+        BooleanSupplier isClientConnected,
+        PendingWrite<CommandResult> outcome) {
+      this.write = write;
+      this.deadlineNanos = deadlineNanos;
+      this.isClientConnected = isClientConnected;
+      this.outcome = outcome;
+    }
+
+    boolean checkConnection() {
+      // The process may pause between these two steps, so the time comes first.
+      connectedNanos = router.getScheduler().getNanoTime();
+      return isClientConnected.getAsBoolean();
+    }
+  }
 
   private final IndexRouter router;
   private final int shardId;
@@ -70,15 +102,17 @@ final class ShardWriter {
     } else {
       usedSlots.set(slot);
       long deadlineNanos = createDeadlineNanos(bucket, elapsed);
-      sendWrite(new ActiveWrite(write.setRequestSlot(slot), deadlineNanos, outcome));
+      sendWrite(
+          new ActiveWrite(
+              write.setRequestSlot(slot), deadlineNanos, bucket.isClientConnected(), outcome));
     }
     return outcome;
   }
 
   void endSession(long sessionId) {
     List<ActiveWrite> ended =
-        unresolvedWrites.stream().filter(each -> each.write().getSessionId() == sessionId).toList();
-    unresolvedWrites.removeIf(each -> each.write().getSessionId() == sessionId);
+        unresolvedWrites.stream().filter(each -> each.write.getSessionId() == sessionId).toList();
+    unresolvedWrites.removeIf(each -> each.write.getSessionId() == sessionId);
     ended.forEach(each -> resolveWrite(each, Resolution.UNKNOWN));
   }
 
@@ -92,10 +126,20 @@ final class ShardWriter {
   }
 
   private void sendWrite(ActiveWrite active) {
-    active.write().setSequence(nextSequence++);
+    if (!active.checkConnection()) {
+      resolveWrite(active, Resolution.REJECTED);
+      active
+          .outcome
+          .answer()
+          .completeExceptionally(
+              new IndexException(IndexStatus.INDEX_STATUS_EXPIRED, "The client has disconnected"));
+      return;
+    }
+    active.write.setSequence(nextSequence++);
+    active.copyCount = 0;
     long sentNanos = router.getScheduler().getNanoTime();
     router
-        .callShard(shardId, () -> createRequest(active), active.deadlineNanos())
+        .callShard(shardId, () -> createRequest(active), active.deadlineNanos)
         .whenComplete(
             (response, failure) -> {
               if (response != null) {
@@ -105,43 +149,65 @@ final class ShardWriter {
                 finishWrite(active, response.message().getCommandResult());
               } else {
                 abandonWrite(active);
-                active.outcome().answer().completeExceptionally(Futures.unwrap(failure));
+                active.outcome.answer().completeExceptionally(Futures.unwrap(failure));
               }
             });
   }
 
-  /** Without a clock sample the write has no deadline, and the leader replies with a sample. */
+  /**
+   * Returns the next copy of the write, or its abort if the client has disconnected. Without a
+   * clock sample the write has no deadline, and the leader replies with a sample.
+   */
   private ShardRequest createRequest(ActiveWrite active) {
-    router
-        .findClock(shardId)
-        .flatMap(clock -> clock.findTimePassedBy(active.deadlineNanos()))
-        .ifPresent(active.write()::setDeadline);
-    return wrapWrite(active.write());
+    // The first copy leaves in the task of sendWrite, which has checked the connection.
+    if (active.copyCount++ > 0 && !active.checkConnection()) {
+      return wrapWrite(active.write.clone().clearMutation().clearDeadline()).build();
+    }
+    Optional<ShardClock> clock = router.findClock(shardId);
+    clock
+        .flatMap(each -> each.findTimePassedBy(active.deadlineNanos))
+        .ifPresent(active.write::setDeadline);
+    ShardRequest.Builder request = wrapWrite(active.write);
+    clock
+        .flatMap(each -> each.findNanosPassedBy(active.connectedNanos))
+        .ifPresent(request::setConnectedTime);
+    return request.build();
   }
 
   private void finishWrite(ActiveWrite active, CommandResult result) {
-    long remainingNanos = active.deadlineNanos() - router.getScheduler().getNanoTime();
+    long remainingNanos = active.deadlineNanos - router.getScheduler().getNanoTime();
     if (result.getStatus() == IndexStatus.INDEX_STATUS_EXPIRED
         && remainingNanos > MIN_RETRY_TIME_NANOS) {
       // The leader changed, or the write was late for the conservative deadline on its clock. The
       // logged refusal is final for this sequence, so another is safe.
       sendWrite(active);
-      return;
+    } else if (result.getStatus() == IndexStatus.INDEX_STATUS_SESSION_FENCED
+        && active.copyCount > 1
+        && remainingNanos > 0) {
+      // After a resume a leader does not log this refusal, so another copy may still be applied.
+      router
+          .getScheduler()
+          .schedule(Duration.ofNanos(remainingNanos), () -> answerWrite(active, result));
+    } else {
+      answerWrite(active, result);
     }
+  }
+
+  private void answerWrite(ActiveWrite active, CommandResult result) {
     resolveWrite(active, getResolution(result));
     if (result.getStatus() == IndexStatus.INDEX_STATUS_OK) {
-      active.outcome().answer().complete(result);
+      active.outcome.answer().complete(result);
     } else {
       var refusal =
           new IndexException(result.getStatus(), result.getMessage(), result.getIsRepairing());
-      active.outcome().answer().completeExceptionally(refusal);
+      active.outcome.answer().completeExceptionally(refusal);
     }
   }
 
   private void abandonWrite(ActiveWrite active) {
     unavailableWriteCounter.increment();
-    if (active.write().hasPutObject() || active.write().hasPutPart()) {
-      active.write().clearMutation().clearDeadline();
+    if (active.write.hasPutObject() || active.write.hasPutPart()) {
+      active.write.clearMutation().clearDeadline();
       unresolvedWrites.add(active);
       sendAborts(1);
     } else {
@@ -160,7 +226,7 @@ final class ShardWriter {
       }
       abortCount++;
       router
-          .callShard(shardId, () -> wrapWrite(active.write()), router.createDeadlineNanos())
+          .callShard(shardId, () -> wrapWrite(active.write).build(), router.createDeadlineNanos())
           .whenCompleteAsync(
               (response, _) -> {
                 abortCount--;
@@ -177,15 +243,14 @@ final class ShardWriter {
   }
 
   private void resolveWrite(ActiveWrite active, Resolution resolution) {
-    usedSlots.clear(active.write().getRequestSlot());
-    active.outcome().resolution().complete(resolution);
+    usedSlots.clear(active.write.getRequestSlot());
+    active.outcome.resolution().complete(resolution);
   }
 
-  private ShardRequest wrapWrite(Write.Builder write) {
+  private ShardRequest.Builder wrapWrite(Write.Builder write) {
     return ShardRequest.newBuilder()
         .setShardId(shardId)
-        .setCommand(Command.newBuilder().setWrite(write))
-        .build();
+        .setCommand(Command.newBuilder().setWrite(write));
   }
 
   private static Resolution getResolution(CommandResult result) {

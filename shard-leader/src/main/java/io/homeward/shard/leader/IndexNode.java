@@ -214,7 +214,8 @@ public final class IndexNode {
   private Envelope<ShardResponse> addDelays(
       Envelope<ShardResponse> response, long arrivalNanos, long loopDelayNanos) {
     ShardResponse message = response.message();
-    long serviceNanos = scheduler.getNanoTime() - arrivalNanos;
+    long serviceNanos =
+        Math.max(0, scheduler.getNanoTime() - arrivalNanos - 1000L * message.getHeldMicros());
     return new Envelope<>(
         message.toBuilder()
             .setServiceMicros(Ints.saturatedCast(serviceNanos / 1000))

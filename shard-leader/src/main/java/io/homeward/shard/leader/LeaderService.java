@@ -17,7 +17,6 @@ import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
-import io.homeward.protocol.index.Write;
 import io.homeward.rpc.Envelope;
 import io.homeward.shard.leader.bucket.ExpiryTask;
 import io.homeward.shard.leader.bucket.SettingsFollower;
@@ -33,6 +32,7 @@ import io.homeward.shard.leader.session.SessionVerifier;
 import io.homeward.shard.leader.standby.CheckpointLogger;
 import io.homeward.shard.leader.standby.StandbyRepair;
 import io.homeward.shard.leader.standby.StandbySweep;
+import io.homeward.shard.leader.write.ArrivalTable;
 import io.homeward.shard.leader.write.NewKeyMarker;
 import io.homeward.shard.leader.write.ReleaseDelivery;
 import io.homeward.shard.leader.write.UploadExpiry;
@@ -50,10 +50,12 @@ import java.util.function.Supplier;
  * Serves a shard's requests and runs its background work, for one term in which a replica leads.
  */
 final class LeaderService implements AutoCloseable {
-  private static final CommandResult SESSION_EXPIRED =
-      CommandResult.newBuilder()
-          .setStatus(IndexStatus.INDEX_STATUS_SESSION_FENCED)
-          .setMessage("The session has expired")
+  private static final ShardResponse SESSION_EXPIRED =
+      ShardResponse.newBuilder()
+          .setCommandResult(
+              CommandResult.newBuilder()
+                  .setStatus(IndexStatus.INDEX_STATUS_SESSION_FENCED)
+                  .setMessage("The session has expired"))
           .build();
 
   private final String homeRegion;
@@ -80,6 +82,7 @@ final class LeaderService implements AutoCloseable {
       ShardLoop loop,
       ReplicatedGroup<Command, CommandResult> group,
       NewKeyMarker newKeys,
+      ArrivalTable arrivals,
       IndexSettings settings,
       LongPredicate mayServeBucket) {
     this.loop = loop;
@@ -90,7 +93,7 @@ final class LeaderService implements AutoCloseable {
     sessions =
         new SessionVerifier(
             homeRegion, loop.createCatalogClient(), ShardQueries.readHeader(group.getLocalState()));
-    writes = new WriteProposer(shard.getId(), loop, group, newKeys);
+    writes = new WriteProposer(shard.getId(), loop, group, newKeys, arrivals);
     catalog = new CatalogLeader(shard.getId(), new CatalogHandle(group), loop.catalogEnvironment());
     releases = new ReleaseDelivery(loop, group);
     changes =
@@ -138,7 +141,7 @@ final class LeaderService implements AutoCloseable {
     if (command.hasWrite()) {
       return sessions
           .verifySession(command.getWrite().getSessionId())
-          .thenCompose(verdict -> serveWrite(command.getWrite(), verdict));
+          .thenCompose(verdict -> serveWrite(request, verdict));
     }
     if (isAheadOfRegion(command)) {
       // An empty response makes the caller send the command again.
@@ -179,15 +182,15 @@ final class LeaderService implements AutoCloseable {
 
   /** An empty response makes the caller send the write again. */
   private CompletableFuture<Envelope<ShardResponse.Builder>> serveWrite(
-      Write write, SessionVerifier.Verdict verdict) {
-    Optional<CompletableFuture<CommandResult>> proposal =
+      ShardRequest request, SessionVerifier.Verdict verdict) {
+    Optional<CompletableFuture<ShardResponse>> proposal =
         switch (verdict) {
-          case ACTIVE -> isClosed ? Optional.empty() : writes.proposeWrite(write);
+          case ACTIVE -> isClosed ? Optional.empty() : writes.proposeWrite(request);
           case EXPIRED -> Optional.of(CompletableFuture.completedFuture(SESSION_EXPIRED));
           case UNKNOWN -> Optional.empty();
         };
     return proposal
-        .map(result -> result.thenApply(LeaderService::createResponse))
+        .map(response -> response.thenApply(message -> Envelope.of(message.toBuilder())))
         .orElseGet(
             () -> CompletableFuture.completedFuture(Envelope.of(ShardResponse.newBuilder())));
   }
@@ -199,6 +202,7 @@ final class LeaderService implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
+    writes.close();
     recovery.cancel();
     catalog.close();
     releases.cancel();

@@ -2,6 +2,7 @@ package io.homeward.shard.leader;
 
 import io.homeward.cluster.group.GroupRegistry;
 import io.homeward.cluster.view.BucketLease;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.GroupHost;
@@ -16,14 +17,18 @@ import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.ShardLeader;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
+import io.homeward.protocol.index.ShardTime;
 import io.homeward.protocol.index.VerifyCommitResponse;
+import io.homeward.protocol.index.Write;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.rpc.Envelope;
 import io.homeward.shard.client.witness.WitnessCollector;
+import io.homeward.shard.leader.write.ArrivalTable;
 import io.homeward.shard.leader.write.NewKeyMarker;
 import io.homeward.shard.leader.write.WriteProposer;
 import io.homeward.shard.state.ShardStateMachine;
 import io.homeward.shard.state.SubscriptionId;
+import io.homeward.shard.state.WriteListener;
 import io.homeward.shard.state.catalog.CatalogReader;
 import io.homeward.shard.state.catalog.ExtentCatalog;
 import java.util.List;
@@ -39,6 +44,7 @@ final class ShardReplica {
   private final ReplicatedGroup<Command, CommandResult> group;
   private final ShardStateMachine stateMachine;
   private final NewKeyMarker newKeys;
+  private final ArrivalTable arrivals;
   private final LeaderRelay relay;
   private final Cancellable registration;
   private final Cancellable leadershipSubscription;
@@ -58,8 +64,13 @@ final class ShardReplica {
     this.settings = settings;
     var scheduler = loop.router().getScheduler();
     var catalog = new ExtentCatalog(shard.getId(), shard.getHomeRegion());
+    arrivals = new ArrivalTable(scheduler);
     stateMachine =
-        new ShardStateMachine(catalog, this::handleQueuedRelease, this::handleSubscriptionChange);
+        new ShardStateMachine(
+            catalog,
+            this::handleQueuedRelease,
+            this::handleSubscriptionChange,
+            new ArrivalRecorder());
     group =
         groupHost.openGroup(
             GroupRegistry.createOptions(shard.getId(), shard.getPlacement()),
@@ -112,7 +123,7 @@ final class ShardReplica {
     ShardLeader.Builder leader = getLeaderHint().toBuilder();
     // Gateways admit no upload while they lack a recent reading of any shard's clock.
     if (leaderService != null && !leaderService.isRecovering()) {
-      WriteProposer.readLeaderTime(group).ifPresent(leader::setTime);
+      WriteProposer.readLeaderTime(group).map(this::addNanos).ifPresent(leader::setTime);
       stateMachine
           .findLastCommit()
           .map(commit -> commit.toBuilder().setSegmentId(group.getSegmentId(commit.getTerm())))
@@ -171,13 +182,20 @@ final class ShardReplica {
         || BucketLease.isHeld(loop.router().getClusterView(), bucketId);
   }
 
+  /** A gateway sends {@code connected_time} with its writes once it has such a reading. */
+  private ShardTime addNanos(ShardTime time) {
+    return loop.router().getClusterView().getSnapshot().featureVersion() >= FeatureVersion.V5
+        ? time.toBuilder().setNanos(loop.router().getScheduler().getNanoTime()).build()
+        : time;
+  }
+
   private void handleLeadership(Leadership leadership) {
     if (!leadership.isLeader() || leadership.term() != leaderServiceTerm) {
       stopLeaderService();
     }
     if (leadership.isLeader() && leaderService == null) {
       leaderService =
-          new LeaderService(shard, loop, group, newKeys, settings, this::mayServeBucket);
+          new LeaderService(shard, loop, group, newKeys, arrivals, settings, this::mayServeBucket);
       leaderServiceTerm = leadership.term();
     }
     if (leadership.isLeader()) {
@@ -203,6 +221,21 @@ final class ShardReplica {
   private void handleQueuedRelease(int targetShardId) {
     if (leaderService != null) {
       leaderService.handleQueuedRelease(targetShardId);
+    }
+  }
+
+  /** The writes of this replica's own term were recorded when they arrived. */
+  private final class ArrivalRecorder implements WriteListener {
+    @Override
+    public void handleWrite(long term, Write write) {
+      if (leaderService == null || term != leaderServiceTerm) {
+        arrivals.recordWrite(write);
+      }
+    }
+
+    @Override
+    public void handleReload() {
+      arrivals.recordUnknownWrites();
     }
   }
 }

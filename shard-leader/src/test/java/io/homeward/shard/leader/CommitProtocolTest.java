@@ -17,6 +17,7 @@ import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.RecentRevocations;
 import io.homeward.protocol.index.LookupRequest;
+import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.object.ListQuery;
 import io.homeward.protocol.object.ObjectInfo;
@@ -91,7 +92,7 @@ class CommitProtocolTest {
       long startNanos = scheduler.getNanoTime();
       waits.add(
           client
-              .startPut(client.createPut("key", "value"))
+              .startPut(createPutOfNewKey())
               .answer()
               .thenApply(_ -> Duration.ofNanos(scheduler.getNanoTime() - startNanos)));
       scheduler.runFor(Duration.ofMillis(1));
@@ -180,7 +181,7 @@ class CommitProtocolTest {
         });
 
     for (int i = 0; i < 2000; i++) {
-      client.startPut(client.createPut("key", "value"));
+      client.startPut(createPutOfNewKey());
       scheduler.runFor(Duration.ofMillis(1));
     }
     scheduler.runFor(Duration.ofSeconds(4));
@@ -226,7 +227,7 @@ class CommitProtocolTest {
   private CompletableFuture<List<ObjectInfo>> startPutsEveryMillisecond(int putCount) {
     List<CompletableFuture<ObjectInfo>> answers = new ArrayList<>();
     for (int i = 0; i < putCount; i++) {
-      answers.add(client.startPut(client.createPut("key", "value")).answer());
+      answers.add(client.startPut(createPutOfNewKey()).answer());
       scheduler.runFor(Duration.ofMillis(1));
     }
     return Futures.collectAll(answers);
@@ -491,6 +492,11 @@ class CommitProtocolTest {
                 .mapToObj(_ -> client.startPut(client.createPut("key", "value")).answer())
                 .toList()));
     return Duration.ofNanos(scheduler.getNanoTime() - startNanos);
+  }
+
+  /** Concurrent writes of one key would take a second round trip. */
+  private PutObject.Builder createPutOfNewKey() {
+    return client.createPut(cluster.createKeyOfShard(shardId), "value");
   }
 
   private Duration timePut() {

@@ -67,6 +67,7 @@ final class SimulatedIndex {
   final Map<Integer, SimulatedScheduler> processes = new HashMap<>();
   EventPublisher eventPublisher = (_, _) -> new CompletableFuture<>();
   private long registrationCount;
+  private int keyCount;
 
   SimulatedIndex() {
     this(_ -> {});
@@ -154,6 +155,15 @@ final class SimulatedIndex {
 
   int getShardId(String key) {
     return KeyHash.getShardId(view.getSnapshot(), BUCKET, key);
+  }
+
+  /** Returns a key that no earlier call has returned. */
+  String createKeyOfShard(int shardId) {
+    String key;
+    do {
+      key = "unique/" + keyCount++;
+    } while (getShardId(key) != shardId);
+    return key;
   }
 
   void assertStatus(CompletableFuture<?> future, IndexStatus expected) {

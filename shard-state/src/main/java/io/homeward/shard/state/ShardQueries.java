@@ -26,6 +26,11 @@ public final class ShardQueries {
     return store.get(RowKeys.createObjectKey(bucketId, key)) != null;
   }
 
+  /** Returns whether {@code write}, or a later one of its slot, has been applied or refused. */
+  public static boolean hasResult(KeyValueReader store, Write write) {
+    return WriteResults.readRowNotBefore(store, write) != null;
+  }
+
   /** Returns whether {@code upload} is complete, and its version has been destroyed. */
   public static boolean isObjectGone(KeyValueReader store, UploadRow upload) {
     if (!upload.hasCompletedObject()) {

@@ -40,14 +40,15 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   private final VersionImports imports;
   private final StandbyStreams standbyStreams;
   private final Expiries expiries;
+  private final WriteListener writeListener;
   private @Nullable EntryContext lastEntry;
 
   public ShardStateMachine(ExtentCatalog catalog, IntConsumer onReleaseQueued) {
-    this(catalog, onReleaseQueued, _ -> {});
+    this(catalog, onReleaseQueued, _ -> {}, WriteListener.NONE);
   }
 
   /**
-   * Both listeners run before the command's rows can be read.
+   * All listeners run before the command's rows can be read.
    *
    * @param onReleaseQueued receives the id of the catalog shard for which a release waits
    * @param onSubscriptionChanged receives each subscription whose queue or state has changed
@@ -55,7 +56,9 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   public ShardStateMachine(
       ExtentCatalog catalog,
       IntConsumer onReleaseQueued,
-      Consumer<SubscriptionId> onSubscriptionChanged) {
+      Consumer<SubscriptionId> onSubscriptionChanged,
+      WriteListener writeListener) {
+    this.writeListener = writeListener;
     this.catalog = catalog;
     var ownership = new RangeOwnership(numbers, onReleaseQueued);
     changeLog =
@@ -89,6 +92,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     usage.reloadState(store);
     changeLog.reloadState(store);
     lastEntry = null;
+    writeListener.handleReload();
   }
 
   /** Returns whether the bucket is open, and its standby may take over without this shard. */
@@ -130,6 +134,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     lastEntry = context;
     switch (command.getKindCase()) {
       case WRITE -> {
+        writeListener.handleWrite(context.term(), command.getWrite());
         return applyWriteOnce(batch, context, command.getWrite(), command.getIsNewKey());
       }
       case CATALOG -> {

@@ -2,6 +2,7 @@ package io.homeward.shard.state;
 
 import com.google.common.primitives.Longs;
 import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.ResultRow;
 import io.homeward.protocol.index.Write;
@@ -42,7 +43,12 @@ final class WriteResults {
     if (lastSequence > 0 && write.getSequence() > lastSequence) {
       return null;
     }
-    ResultRow row = Rows.findRow(batch, ResultRow.parser(), createRowKey(write));
+    return readRowNotBefore(batch, write);
+  }
+
+  /** Like {@link #findRowNotBefore}, without the cache. */
+  static @Nullable ResultRow readRowNotBefore(KeyValueReader store, Write write) {
+    ResultRow row = Rows.findRow(store, ResultRow.parser(), createRowKey(write));
     return row == null || compareWrite(write, row.getSessionEpoch(), row.getSequence()) > 0
         ? null
         : row;

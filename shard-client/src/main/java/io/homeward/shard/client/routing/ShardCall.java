@@ -42,6 +42,10 @@ final class ShardCall {
 
   private int lastNodeId;
   private int attemptCount;
+
+  /** The attempt that is no hedge: the first, or the answer to a leader's demand for a check. */
+  private int primaryAttempt = 1;
+
   private int timedAttemptCount;
 
   /** Whether the leader refused the last attempt, so that a relay would only add to its load. */
@@ -68,6 +72,13 @@ final class ShardCall {
   }
 
   private void sendAttempt() {
+    sendAttemptTo(
+        attemptCount == 0 || isLeaderOverloaded
+            ? route.getPreferredNodeId()
+            : route.getNodeIdAfter(lastNodeId));
+  }
+
+  private void sendAttemptTo(int nodeId) {
     long sentNanos = scheduler.getNanoTime();
     if (sentNanos - deadlineNanos >= 0) {
       result.completeExceptionally(IndexException.createShardTimeout(route.getShardId()));
@@ -88,13 +99,9 @@ final class ShardCall {
         Math.min(route.getHedgeDelayNanos(), MAX_HEDGE_DELAY_NANOS)
             + requestClass.getExtraDelayNanos()
             + timedAttemptCount * RETRY_DELAY_NANOS);
-    lastNodeId =
-        attemptCount == 0 || isLeaderOverloaded
-            ? route.getPreferredNodeId()
-            : route.getNodeIdAfter(lastNodeId);
+    lastNodeId = nodeId;
     isLeaderOverloaded = false;
     int attempt = ++attemptCount;
-    int nodeId = lastNodeId;
     // Only the hedge of a lookup avoids the pacer, and so helps even if its node is alive.
     boolean isPacedLookup = requestClass != RequestClass.SMALL && request.getQuery().hasLookup();
     holderNodeId = isPacedLookup ? NO_NODE : nodeId;
@@ -117,9 +124,10 @@ final class ShardCall {
         RequestClass requestClass = RequestClass.classify(request);
         route.observeAnswer(nodeId, nowNanos);
         // A forwarded request may have waited for an election, or for its node's pause to end.
-        if (attempt == 1 && response.message().getLeader().getNodeId() == nodeId) {
+        if (attempt == primaryAttempt && response.message().getLeader().getNodeId() == nodeId) {
+          long endNanos = nowNanos - 1000L * response.message().getHeldMicros();
           long lateNanos =
-              nowNanos - sentNanos - route.getHedgeDelayNanos() - requestClass.getExtraDelayNanos();
+              endNanos - sentNanos - route.getHedgeDelayNanos() - requestClass.getExtraDelayNanos();
           route
               .getQueueDelays()
               .observeAnswer(
@@ -130,7 +138,7 @@ final class ShardCall {
                   lateNanos,
                   nowNanos);
           if (requestClass == RequestClass.SMALL) {
-            route.observeLatency(sentNanos, nowNanos);
+            route.observeLatency(sentNanos, endNanos);
           }
         }
         if (result.isDone()) {
@@ -138,6 +146,16 @@ final class ShardCall {
         } else {
           timer.cancel();
           result.complete(response);
+        }
+        return;
+      }
+      if (response.message().getNeedsConnectionCheck()) {
+        route.observeAnswer(nodeId, nowNanos);
+        // Later writes of the key wait, so the answer takes the path that has just worked.
+        if (!result.isDone() && attempt >= primaryAttempt) {
+          timer.cancel();
+          primaryAttempt = attemptCount + 1;
+          sendAttemptTo(nodeId);
         }
         return;
       }
@@ -156,7 +174,7 @@ final class ShardCall {
     // An empty response comes from a node that is overloaded or knows no leader.
     boolean isRefused = response != null && !response.message().hasLeader();
     isLeaderOverloaded = response != null && response.message().getIsOverloaded();
-    if (!isRefused && attemptCount < route.getHostNodeIds().size()) {
+    if (!isRefused && attemptCount - primaryAttempt + 1 < route.getHostNodeIds().size()) {
       sendAttempt();
     } else {
       scheduleAttempt(RETRY_DELAY_NANOS);
@@ -172,7 +190,7 @@ final class ShardCall {
 
   private void handleTimer() {
     long nowNanos = scheduler.getNanoTime();
-    boolean isRelayed = attemptCount > 1 && holderNodeId != NO_NODE;
+    boolean isRelayed = attemptCount > primaryAttempt && holderNodeId != NO_NODE;
     if (nowNanos - deadlineNanos >= 0 || route.tryHedge(holderNodeId, isRelayed, nowNanos)) {
       timedAttemptCount++;
       sendAttempt();

@@ -10,6 +10,8 @@ import io.homeward.protocol.index.CompleteUpload;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.PutPart;
+import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.index.ShardResponse;
 import io.homeward.protocol.index.ShardTime;
 import io.homeward.protocol.index.Write;
 import io.homeward.protocol.object.CompletedPart;
@@ -25,12 +27,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * What a leader does before it logs a client's write: it moves the deadline to its own clock, and
- * checks that old bytes still survive two losses.
+ * What a leader does before it logs a client's write: it moves the write's times to its own clock,
+ * checks that old bytes still survive two losses, and orders it among the writes of its key.
  */
 public final class WriteProposer {
   private static final Duration REPAIR_POLL_INTERVAL = Duration.ofMillis(200);
@@ -38,33 +41,33 @@ public final class WriteProposer {
   /** How long before its deadline a write stops waiting for repair, so that the refusal arrives. */
   private static final long REFUSAL_MARGIN_MILLIS = Deadlines.INDEX_REQUEST.toMillis() / 10;
 
-  private record WriteId(long sessionId, long sequence) {
-    /** The default hash collides, since sessions and sequences are both dense. */
-    @Override
-    public int hashCode() {
-      return Long.hashCode(sessionId * 0x9E3779B97F4A7C15L + sequence);
-    }
-  }
-
   /** A duplicate of a write in progress shares its log entry. */
-  private final Map<WriteId, CompletableFuture<CommandResult>> proposalsById = new HashMap<>();
+  private final Map<WriteId, CompletableFuture<ShardResponse>> proposalsById = new HashMap<>();
 
   private final int shardId;
   private final ShardLoop loop;
   private final Scheduler scheduler;
   private final ReplicatedGroup<Command, CommandResult> group;
-  private final NewKeyMarker newKeys;
+  private final ArrivalTable arrivals;
+  private final WriteSequencer sequencer;
 
   public WriteProposer(
       int shardId,
       ShardLoop loop,
       ReplicatedGroup<Command, CommandResult> group,
-      NewKeyMarker newKeys) {
-    this.newKeys = newKeys;
+      NewKeyMarker newKeys,
+      ArrivalTable arrivals) {
     this.shardId = shardId;
     this.loop = loop;
     this.group = group;
     scheduler = loop.router().getScheduler();
+    this.arrivals = arrivals;
+    sequencer =
+        new WriteSequencer(
+            scheduler,
+            arrivals,
+            newKeys::logWrite,
+            write -> ShardQueries.hasResult(group.getLocalState(), write));
   }
 
   public static Optional<ShardTime> readLeaderTime(ReplicatedGroup<?, ?> group) {
@@ -79,13 +82,13 @@ public final class WriteProposer {
   }
 
   /** Returns nothing if the deadline is on a clock that this leader knows nothing about. */
-  public Optional<CompletableFuture<CommandResult>> proposeWrite(Write write) {
-    var id = new WriteId(write.getSessionId(), write.getSequence());
-    CompletableFuture<CommandResult> original = proposalsById.get(id);
+  public Optional<CompletableFuture<ShardResponse>> proposeWrite(ShardRequest request) {
+    var id = new WriteId(request.getCommand().getWrite());
+    CompletableFuture<ShardResponse> original = proposalsById.get(id);
     if (original != null) {
       return Optional.of(original);
     }
-    Optional<CompletableFuture<CommandResult>> proposal = startProposal(write);
+    Optional<CompletableFuture<ShardResponse>> proposal = startProposal(request);
     proposal.ifPresent(
         result -> {
           proposalsById.put(id, result);
@@ -94,18 +97,43 @@ public final class WriteProposer {
     return proposal;
   }
 
-  private Optional<CompletableFuture<CommandResult>> startProposal(Write write) {
+  /** Call it when the term ends. */
+  public void close() {
+    sequencer.close();
+  }
+
+  private Optional<CompletableFuture<ShardResponse>> startProposal(ShardRequest request) {
+    Write write = request.getCommand().getWrite();
     if (write.getMutationCase() == Write.MutationCase.MUTATION_NOT_SET) {
-      return Optional.of(logWrite(write));
+      return Optional.of(sequencer.logUnordered(write).thenApply(WriteSequencer::createResponse));
     }
-    return readLeaderTime(group).flatMap(now -> moveDeadline(write, now)).map(this::logWhenCached);
+    return readLeaderTime(group)
+        .flatMap(
+            now ->
+                moveDeadline(write, now)
+                    .map(moved -> logWhenCached(moved, moveConnectedTime(request, now))));
   }
 
   /** A disk read on the scheduler would delay every write of the shard. */
-  private CompletableFuture<CommandResult> logWhenCached(Write write) {
+  private CompletableFuture<ShardResponse> logWhenCached(Write write, OptionalLong connectedNanos) {
     return group
         .prefetchRows(() -> ShardQueries.listObjectRowKeys(write))
-        .thenCompose(_ -> logWhenDurable(write, Redundancy.UNKNOWN));
+        .thenCompose(_ -> logWhenDurable(write, connectedNanos, Redundancy.UNKNOWN));
+  }
+
+  /** A time on an unknown clock precedes every write. */
+  private OptionalLong moveConnectedTime(ShardRequest request, ShardTime now) {
+    if (!request.hasConnectedTime()) {
+      return OptionalLong.empty();
+    }
+    ShardTime time = request.getConnectedTime();
+    return OptionalLong.of(
+        time.getTerm() == now.getTerm()
+            ? time.getNanos()
+            : loop.router()
+                .findClock(shardId)
+                .flatMap(clock -> clock.findLocalNanosBefore(time))
+                .orElse(arrivals.getUnknownNanos()));
   }
 
   private Optional<Write> moveDeadline(Write write, ShardTime now) {
@@ -118,11 +146,13 @@ public final class WriteProposer {
   }
 
   /** The gateway's inspection counts only once: a check that follows a wait asks the nodes. */
-  private CompletableFuture<CommandResult> logWhenDurable(Write write, Redundancy previous) {
+  private CompletableFuture<ShardResponse> logWhenDurable(
+      Write write, OptionalLong connectedNanos, Redundancy previous) {
     if (write.getPutObject().getVerifyDurability()) {
       PutObject put = write.getPutObject();
       return logWhenDurable(
           write.toBuilder().setPutObject(put.toBuilder().clearInspectedReplicas()).build(),
+          connectedNanos,
           previous,
           put.getFragmentsList(),
           put.getInspectedReplicasList(),
@@ -132,6 +162,7 @@ public final class WriteProposer {
       PutPart put = write.getPutPart();
       return logWhenDurable(
           write.toBuilder().setPutPart(put.toBuilder().clearInspectedReplicas()).build(),
+          connectedNanos,
           previous,
           put.getFragmentsList(),
           put.getInspectedReplicasList(),
@@ -149,20 +180,22 @@ public final class WriteProposer {
           write.toBuilder()
               .setCompleteUpload(complete.toBuilder().clearInspectedReplicas())
               .build(),
+          connectedNanos,
           previous,
           parts.listFragments(),
           complete.getInspectedReplicasList(),
           parts::listPartNumbersIn);
     }
-    return logWrite(write);
+    return logWrite(write, connectedNanos);
   }
 
   /**
    * {@code listPartNumbers} returns the named parts that have some of the given bytes. {@code
    * previous} is the write's last check, which was insufficient.
    */
-  private CompletableFuture<CommandResult> logWhenDurable(
+  private CompletableFuture<ShardResponse> logWhenDurable(
       Write write,
+      OptionalLong connectedNanos,
       Redundancy previous,
       List<Fragment> fragments,
       List<ReplicaInfo> inspectedReplicas,
@@ -185,25 +218,28 @@ public final class WriteProposer {
     return check.thenCompose(
         redundancy -> {
           if (redundancy.isSufficient()) {
-            return logWrite(write);
+            return logWrite(write, connectedNanos);
           }
           if (redundancy.lostBytes().isEmpty() && hasTimeForRepair(write.getDeadline())) {
             return Futures.sleep(scheduler, REPAIR_POLL_INTERVAL)
                 .thenCompose(
                     _ ->
                         hasTimeForRepair(write.getDeadline())
-                            ? logWhenDurable(write, redundancy)
-                            : logRefusal(write, redundancy));
+                            ? logWhenDurable(write, connectedNanos, redundancy)
+                            : logRefusal(write, redundancy)
+                                .thenApply(WriteSequencer::createResponse));
           }
           return logRefusal(write, redundancy)
               .thenApply(
-                  result -> nameLostParts(result, listPartNumbers.apply(redundancy.lostBytes())));
+                  result -> nameLostParts(result, listPartNumbers.apply(redundancy.lostBytes())))
+              .thenApply(WriteSequencer::createResponse);
         });
   }
 
   /** The refusal is logged, because another copy of this write may have passed. */
   private CompletableFuture<CommandResult> logRefusal(Write write, Redundancy redundancy) {
-    return logWrite(write.toBuilder().setIsNotDurable(true).build())
+    return sequencer
+        .logUnordered(write.toBuilder().setIsNotDurable(true).build())
         .thenApply(
             result ->
                 redundancy.isRepairing()
@@ -226,13 +262,20 @@ public final class WriteProposer {
   }
 
   private boolean hasTimeForRepair(ShardTime deadline) {
+    return hasTimeLeft(deadline, REFUSAL_MARGIN_MILLIS + 1);
+  }
+
+  private boolean hasTimeLeft(ShardTime deadline, long millis) {
     return readLeaderTime(group)
         .filter(now -> now.getTerm() == deadline.getTerm())
-        .filter(now -> now.getMillis() + REFUSAL_MARGIN_MILLIS < deadline.getMillis())
+        .filter(now -> now.getMillis() + millis <= deadline.getMillis())
         .isPresent();
   }
 
-  private CompletableFuture<CommandResult> logWrite(Write write) {
-    return newKeys.logWrite(write);
+  /** The state machine refuses a write past its deadline, so that one must delay no other. */
+  private CompletableFuture<ShardResponse> logWrite(Write write, OptionalLong connectedNanos) {
+    return hasTimeLeft(write.getDeadline(), 0)
+        ? sequencer.submitWrite(write, connectedNanos)
+        : sequencer.logUnordered(write).thenApply(WriteSequencer::createResponse);
   }
 }

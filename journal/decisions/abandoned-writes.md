@@ -1,0 +1,54 @@
+# Ordering an abandoned write before its client's next one
+
+**Problem.** A commit is on the link when its client closes the connection and writes the key again through a nearer
+gateway. The leader sees the second write first. boto3's own retry [lost 58 of 60 writes](../bugs/abandoned-commit-overtook-next-write.md) that way.
+
+## The rule
+
+A gateway reads its clock, finds the client connected, and sends the write with a *connected time*: a reading that
+the leader's clock had passed by then. The leader logs the write only if every earlier write of the key arrived
+no later than that. Otherwise it asks for another check, and gets the write again or its abort.
+
+Connected time ≤ check < close < start of the next write ≤ its arrival. So an abandoned write never passes after the
+next one. This needs only the 10% bound on clock rates that deadlines use. The rule lives in the leader's
+memory: the log and the state machine are unchanged, and each copy of a write is judged by itself.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Busy keys | An unconditional third attempt, which leaves the race where writes are most frequent. Retrying alone: a writer at home then starves every distant one. | A write keeps its position while it is checked again, and later ones wait behind it. Its predecessors are then fixed, so one more check always suffices. The checks of all waiting writes overlap. |
+| The wait for that check | 1 s. With answers delayed by more, positions expired and writes ended in 503s (`WriteBacklogTest`, when it still used one key). | 0.5 s plus twice the age of the write's check, which is about a round trip, and at most 2 s |
+| The refusal | Logging it, which costs an entry and a new sequence | An answer without a result. A late copy of a decided write is recognized by its result row, since nobody would check it again. |
+| Idle gateways | The last sample of the leader's clock, which is up to 2.5 s old | That sample plus 90% of the time since |
+| One client's successive writes | The deadlines' milliseconds, in which a fast commit's arrival and answer are equal | Nanoseconds. The previous answer's reading follows that write's arrival. |
+| A new term | Counting it as a write of every key. Each election or transfer would cost all writes in flight a round trip. | Followers record what they apply, and a new leader converts the connected time as it does deadlines. A snapshot counts as a write of every key. |
+| Memory | One time per hash bucket: by calculation 1.8% of new keys collide in 65,536 buckets at 4,000 writes/s | 8,192 sets of 8 full hashes. An absent key is older than its set's oldest entry. |
+| Parts | The key, which would order an upload's concurrent parts | The upload id and the part number |
+
+The wait behind other writes is left out of the delay that admission sees, or one busy key would shed other keys' writes.
+
+## Measurements
+
+New keys that take a second round trip, of 400,000 on one shard with checks 300 ms old (`ArrivalTableTest`):
+
+| Writes per second on that shard | 4,000 | 20,000 | 60,000 |
+|---|---|---|---|
+| Mistaken for a recent key | 0 | 0 | 761 (0.19%) |
+
+In virtual time, with a round trip of 180 ms (`AbandonedWriteTest`):
+
+| Write | Longest time |
+|---|---|
+| A client overwrites its own write through the same gateway | One round trip |
+| An idle gateway overwrites what another wrote 400 ms earlier | One round trip |
+| A quiet key, while its busy shard changes its leader | One round trip |
+| One key, 500 writes/s each from afar and from home | Two round trips from afar, and one at home |
+
+A write that follows another gateway's answer at once can take two round trips. Its gateway's bound trails the leader's
+clock by the one-way delay and a tenth of the sample's age.
+
+## Not covered
+
+A completion or an abort is not ordered against its upload's parts, nor an object against its bucket's settings. An abandoned
+completion that lands late makes the upload's next request fail, and loses nothing silently.
