@@ -1,7 +1,9 @@
 package io.homeward.notifications;
 
+import com.google.common.base.Ascii;
 import io.homeward.shard.api.EventPublisher.Event;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -9,6 +11,14 @@ import java.util.concurrent.CompletableFuture;
  * or broker delays no other target. No method blocks.
  */
 interface TargetClient extends AutoCloseable {
+  String CLOSED_MESSAGE = "The target was replaced or removed";
+
+  /** A message may quote a response of any size. */
+  static String describeCause(Throwable cause) {
+    return Ascii.truncate(
+        Objects.requireNonNullElse(cause.getMessage(), cause.toString()), 300, "...");
+  }
+
   /** The future always completes, also if the client is closed meanwhile. */
   CompletableFuture<?> sendEvents(List<Event> events);
 

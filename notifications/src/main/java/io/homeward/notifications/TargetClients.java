@@ -9,17 +9,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Publishes events through one client per target, which it opens on first use. */
 public final class TargetClients implements EventPublisher, AutoCloseable {
+  /** For all Kafka targets together. A producer keeps the buffers that it has once used. */
+  private static final int TOTAL_KAFKA_BUFFER_BYTES = 32 << 20;
+
+  private static final int MAX_KAFKA_BUFFER_BYTES = 8 << 20;
+
   private record Entry(
       NotificationTarget target, TargetClient client, Counter deliveredEvents, Counter failures) {}
 
   private final MeterRegistry meters;
+  private final LongSupplier getEpochMillis;
   private final Map<Long, Entry> entriesByTargetId = new HashMap<>();
+  private int kafkaBufferBytes = MAX_KAFKA_BUFFER_BYTES;
 
-  public TargetClients(MeterRegistry meters) {
+  public TargetClients(MeterRegistry meters, LongSupplier getEpochMillis) {
     this.meters = meters;
+    this.getEpochMillis = getEpochMillis;
   }
 
   @Override
@@ -40,8 +49,16 @@ public final class TargetClients implements EventPublisher, AutoCloseable {
 
   /** Closes the clients of the targets that are not among {@code targets}. */
   public synchronized void retainTargets(List<NotificationTarget> targets) {
+    int previousBufferBytes = kafkaBufferBytes;
+    int kafkaCount = (int) targets.stream().filter(NotificationTarget::hasKafka).count();
+    // A power of two changes rarely, and each change reopens the producers.
+    kafkaBufferBytes =
+        Math.min(
+            MAX_KAFKA_BUFFER_BYTES,
+            Integer.highestOneBit(TOTAL_KAFKA_BUFFER_BYTES / Math.max(1, kafkaCount)));
     for (Entry entry : List.copyOf(entriesByTargetId.values())) {
-      if (!targets.contains(entry.target())) {
+      if (!targets.contains(entry.target())
+          || (entry.target().hasKafka() && kafkaBufferBytes != previousBufferBytes)) {
         entriesByTargetId.remove(entry.target().getId());
         entry.client().close();
       }
@@ -66,7 +83,7 @@ public final class TargetClients implements EventPublisher, AutoCloseable {
         new Entry(
             target,
             target.hasKafka()
-                ? new KafkaClient(threadName, target.getKafka())
+                ? new KafkaClient(threadName, target.getKafka(), kafkaBufferBytes, getEpochMillis)
                 : new WebhookClient(threadName, target.getWebhook()),
             Counter.builder("homeward.events.delivered")
                 .description("Events that the target has acknowledged")

@@ -2,15 +2,19 @@ package io.homeward.notifications;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
+import com.google.common.base.Throwables;
 import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import io.homeward.common.EventLoops;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.WebhookTarget;
+import io.homeward.shard.api.DeliveryException;
+import io.homeward.shard.api.DeliveryException.Kind;
 import io.homeward.shard.api.EventPublisher.Event;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.pool.AbstractChannelPoolHandler;
@@ -22,28 +26,37 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.FutureListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLHandshakeException;
 
 /** Posts events over a pool of persistent HTTP/1.1 connections. It follows no redirect. */
 final class WebhookClient implements TargetClient {
   private static final int MAX_CONNECTION_COUNT = 128;
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Returns all addresses of a host. It may block. */
+  @FunctionalInterface
+  interface Resolver {
+    InetAddress[] resolveHost(String host) throws UnknownHostException;
+  }
 
   private final WebhookTarget target;
   private final URI url;
@@ -57,11 +70,21 @@ final class WebhookClient implements TargetClient {
 
   private boolean isClosed;
 
+  /** Selects one of the host's addresses, and rises when that one refuses a connection. */
+  private int addressIndex;
+
+  private int addressCount = 1;
+
   WebhookClient(String threadName, WebhookTarget target) {
     this(threadName, target, RESPONSE_TIMEOUT);
   }
 
   WebhookClient(String threadName, WebhookTarget target, Duration responseTimeout) {
+    this(threadName, target, responseTimeout, InetAddress::getAllByName);
+  }
+
+  WebhookClient(
+      String threadName, WebhookTarget target, Duration responseTimeout, Resolver resolver) {
     this.target = target;
     this.responseTimeout = responseTimeout;
     url = URI.create(URI.create(target.getUrl()).toASCIIString());
@@ -70,9 +93,14 @@ final class WebhookClient implements TargetClient {
         new Bootstrap()
             .group(loop)
             .channel(EventLoops.getSocketChannelClass())
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .remoteAddress(getHost(), getPort());
-    pool = new FixedChannelPool(bootstrap, new PipelineBuilder(), MAX_CONNECTION_COUNT);
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+    pool =
+        new FixedChannelPool(bootstrap, new PipelineBuilder(), MAX_CONNECTION_COUNT) {
+          @Override
+          protected ChannelFuture connectChannel(Bootstrap connector) {
+            return connectToAddress(connector, resolver);
+          }
+        };
   }
 
   @Override
@@ -107,6 +135,12 @@ final class WebhookClient implements TargetClient {
     }
     pendingResults.add(result);
     result.whenComplete((_, _) -> pendingResults.remove(result));
+    sendOnConnection(events, result, /* attemptCount= */ 1);
+  }
+
+  private void sendOnConnection(
+      List<Event> events, CompletableFuture<Void> result, int attemptCount) {
+    int usedIndex = addressIndex;
     FutureListener<Channel> onConnected =
         connection -> {
           try {
@@ -115,11 +149,30 @@ final class WebhookClient implements TargetClient {
                 .pipeline()
                 .get(WebhookConnection.class)
                 .sendRequest(channel, createRequest(events), result);
-          } catch (ExecutionException | RuntimeException e) {
+          } catch (ExecutionException e) {
+            addressIndex += addressIndex == usedIndex ? 1 : 0;
+            if (attemptCount < addressCount && !isClosed) {
+              sendOnConnection(events, result, attemptCount + 1);
+            } else {
+              result.completeExceptionally(
+                  new DeliveryException(
+                      Kind.UNREACHABLE, TargetClient.describeCause(Futures.unwrap(e))));
+            }
+          } catch (RuntimeException e) {
             result.completeExceptionally(e);
           }
         };
     pool.acquire().addListener(onConnected);
+  }
+
+  private ChannelFuture connectToAddress(Bootstrap connector, Resolver resolver) {
+    try {
+      InetAddress[] addresses = resolver.resolveHost(getHost());
+      addressCount = addresses.length;
+      return connector.connect(addresses[Math.floorMod(addressIndex, addressCount)], getPort());
+    } catch (UnknownHostException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
   }
 
   private FullHttpRequest createRequest(List<Event> events) {
@@ -144,18 +197,27 @@ final class WebhookClient implements TargetClient {
   }
 
   /** Omits the URL's path and query, which may hold a secret. */
-  private IOException describeFailure(Throwable failure) {
+  private DeliveryException describeFailure(Throwable failure) {
     Throwable cause = Futures.unwrap(failure);
-    return new IOException(
-        "POST to %s: %s"
-            .formatted(
-                url.getRawAuthority(),
-                Objects.requireNonNullElse(cause.getMessage(), cause.toString())),
-        cause);
+    return new DeliveryException(
+        classifyFailure(cause),
+        "POST to %s: %s".formatted(url.getRawAuthority(), TargetClient.describeCause(cause)));
   }
 
-  private static IOException createClosedFailure() {
-    return new IOException("The target was replaced or removed");
+  private static Kind classifyFailure(Throwable cause) {
+    if (cause instanceof DeliveryException classified) {
+      return classified.getKind();
+    }
+    return Throwables.getCausalChain(cause).stream()
+            .anyMatch(
+                each ->
+                    each instanceof SSLHandshakeException || each instanceof NotSslRecordException)
+        ? Kind.UNREACHABLE
+        : Kind.UNKNOWN;
+  }
+
+  private static DeliveryException createClosedFailure() {
+    return new DeliveryException(Kind.UNREACHABLE, CLOSED_MESSAGE);
   }
 
   private boolean isHttps() {

@@ -1,11 +1,14 @@
 package io.homeward.notifications;
 
+import io.homeward.shard.api.DeliveryException;
+import io.homeward.shard.api.DeliveryException.Kind;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.pool.ChannelPool;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
@@ -14,6 +17,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,14 @@ final class WebhookConnection extends SimpleChannelInboundHandler<HttpObject> {
    */
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(1);
 
+  /** The body is discarded, but an endless one would occupy the thread until the timeout. */
+  private static final int MAX_RESPONSE_BYTES = 1 << 20;
+
+  private static final int MIN_MESSAGE_BYTES = 256;
+
+  /** They report the load of the target, or of a proxy's backend, rather than a verdict. */
+  private static final Set<Integer> OVERLOAD_STATUS_CODES = Set.of(408, 429, 502, 503, 504);
+
   private final ChannelPool pool;
   private final Duration responseTimeout;
 
@@ -32,6 +44,7 @@ final class WebhookConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable CompletableFuture<Void> result;
 
   private long startNanos;
+  private int responseBytes;
   private boolean hasFinalStatus;
   private boolean isReusable;
 
@@ -43,16 +56,20 @@ final class WebhookConnection extends SimpleChannelInboundHandler<HttpObject> {
   void sendRequest(Channel channel, FullHttpRequest request, CompletableFuture<Void> newResult) {
     result = newResult;
     startNanos = System.nanoTime();
+    responseBytes = 0;
     hasFinalStatus = false;
     channel.writeAndFlush(request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (result == null || message.decoderResult().isFailure()) {
-      abort(
-          context,
-          new IOException("The response is not valid HTTP", message.decoderResult().cause()));
+    responseBytes +=
+        MIN_MESSAGE_BYTES
+            + (message instanceof HttpContent content ? content.content().readableBytes() : 0);
+    if (result == null
+        || message.decoderResult().isFailure()
+        || responseBytes > MAX_RESPONSE_BYTES) {
+      abort(context, new IOException("The response is not valid HTTP"));
       return;
     }
     if (message instanceof HttpResponse response
@@ -62,7 +79,11 @@ final class WebhookConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (response.status().codeClass() == HttpStatusClass.SUCCESS) {
         result.complete(null);
       } else {
-        result.completeExceptionally(new IOException("status=" + response.status().code()));
+        int code = response.status().code();
+        result.completeExceptionally(
+            new DeliveryException(
+                OVERLOAD_STATUS_CODES.contains(code) ? Kind.UNKNOWN : Kind.REFUSED,
+                "status=" + code));
       }
     }
     if (message instanceof LastHttpContent && hasFinalStatus) {
@@ -79,7 +100,8 @@ final class WebhookConnection extends SimpleChannelInboundHandler<HttpObject> {
         && (result == null || System.nanoTime() - startNanos > responseTimeout.toNanos())) {
       abort(
           context,
-          new IOException("No response within %d s".formatted(responseTimeout.toSeconds())));
+          new DeliveryException(
+              Kind.TIMED_OUT, "No response within %d s".formatted(responseTimeout.toSeconds())));
     }
   }
 

@@ -3,6 +3,7 @@ package io.homeward.notifications;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.homeward.protocol.cluster.EventType;
 import io.homeward.protocol.cluster.WebhookTarget;
@@ -10,6 +11,8 @@ import io.homeward.protocol.index.ChangeRow;
 import io.homeward.protocol.index.ObjectEvent;
 import io.homeward.rpc.tls.CertificateAuthority;
 import io.homeward.rpc.tls.PemCredentials;
+import io.homeward.shard.api.DeliveryException;
+import io.homeward.shard.api.DeliveryException.Kind;
 import io.homeward.shard.api.EventPublisher.Event;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -20,6 +23,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The client against a server whose every byte the test writes. */
 class WebhookClientTest {
   private static final String OK = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
-  private static final List<Event> EVENTS =
+  static final List<Event> EVENTS =
       List.of(
           new Event(
               1,
@@ -117,6 +121,71 @@ class WebhookClientTest {
   }
 
   @Test
+  void triesEachAddressOfTheHost() throws Exception {
+    client =
+        new WebhookClient(
+            "test",
+            createTarget().build(),
+            Duration.ofMinutes(1),
+            _ -> new InetAddress[] {InetAddress.ofLiteral("::1"), server.getInetAddress()});
+    server.setSoTimeout(60_000);
+    CompletableFuture<?> result = client.sendEvents(EVENTS);
+
+    try (Socket socket = server.accept()) {
+      answerRequest(socket, OK);
+      result.join();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, REFUSED", "500, REFUSED", "429, UNKNOWN", "503, UNKNOWN"})
+  void distinguishesARefusalFromAnOverload(int statusCode, Kind expectedKind) throws Exception {
+    startClient(createTarget(), Duration.ofMinutes(1));
+    CompletableFuture<?> result = client.sendEvents(EVENTS);
+
+    try (Socket socket = server.accept()) {
+      answerRequest(socket, "HTTP/1.0 %d Error\r\n\r\n".formatted(statusCode));
+      assertThat(awaitFailure(result).getKind()).isEqualTo(expectedKind);
+    }
+  }
+
+  @Test
+  void reportsAnUnknownHostAsUnreachable() throws Exception {
+    client =
+        new WebhookClient(
+            "test",
+            createTarget().build(),
+            Duration.ofMinutes(1),
+            _ -> {
+              throw new UnknownHostException("no such host");
+            });
+
+    for (int index = 0; index < 130; index++) {
+      assertThat(awaitFailure(client.sendEvents(EVENTS)))
+          .returns(Kind.UNREACHABLE, DeliveryException::getKind)
+          .hasMessageContaining("no such host");
+    }
+  }
+
+  @Test
+  void closesTheConnectionOfAnEndlessResponse() throws Exception {
+    startClient(createTarget(), Duration.ofHours(1));
+    CompletableFuture<?> result = client.sendEvents(EVENTS);
+
+    try (Socket socket = server.accept()) {
+      answerRequest(socket, "HTTP/1.0 200 OK\r\n\r\n");
+      assertThatThrownBy(
+              () -> {
+                for (int index = 0; index < 1024; index++) {
+                  socket.getOutputStream().write(new byte[1 << 20]);
+                }
+              })
+          .isInstanceOf(IOException.class);
+      result.join();
+    }
+  }
+
+  @Test
   void closeFailsTheRequestsInFlightAndThoseThatWait() throws Exception {
     var closed = new WebhookClient("test", createTarget().build(), Duration.ofHours(1));
     List<CompletableFuture<?>> results = new ArrayList<>();
@@ -163,6 +232,10 @@ class WebhookClientTest {
         assertThatThrownBy(result::join).hasMessageContaining("POST to");
       }
     }
+  }
+
+  static DeliveryException awaitFailure(CompletableFuture<?> result) {
+    return (DeliveryException) catchThrowable(result::join).getCause();
   }
 
   private WebhookTarget.Builder createTarget() throws IOException {

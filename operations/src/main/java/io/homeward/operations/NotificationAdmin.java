@@ -41,6 +41,13 @@ record NotificationAdmin(OperationsContext context) {
       Pattern.compile(
           "security\\.protocol|sasl\\.mechanism|sasl\\.jaas\\.config|compression\\.type|client\\.id|ssl\\.[a-z.]+(?<!\\.class)");
 
+  private static final Map<String, List<String>> KAFKA_VALUES_BY_PROPERTY =
+      Map.of(
+          "security.protocol",
+          List.of("PLAINTEXT", "SSL", "SASL_PLAINTEXT", "SASL_SSL"),
+          "compression.type",
+          List.of("none", "gzip", "snappy", "lz4", "zstd"));
+
   void registerRoutes(AdminRouter router) {
     router.addMethod(NotificationMethods.LIST_TARGETS, _ -> listTargets());
     router.addMethod(NotificationMethods.ADD_TARGET, this::addTarget);
@@ -165,6 +172,14 @@ record NotificationAdmin(OperationsContext context) {
           KAFKA_PROPERTY.matcher(property).matches(),
           "Kafka property=%s is not supported; use security.protocol, sasl.mechanism, sasl.jaas.config, ssl.*, compression.type or client.id",
           property);
+      List<String> values = KAFKA_VALUES_BY_PROPERTY.get(property);
+      String value = Strings.nullToEmpty(properties.get(property)).strip();
+      checkArgument(
+          values == null || values.contains(value) || values.contains(Ascii.toUpperCase(value)),
+          "%s=%s must be one of %s",
+          property,
+          value,
+          values);
     }
     return kafka.putAllProperties(new TreeMap<>(properties)).build();
   }

@@ -47,6 +47,7 @@ class NotificationAdminTest {
     "host, clips, client.id, broker=host",
     "host:9092, '', client.id, topic=",
     "host:9092, clips, acks, property=acks",
+    "host:9092, clips, compression.type, compression.type=0 must be one of",
     "host:9092, clips, ssl.engine.factory.class, property=ssl.engine"
   })
   void namesTheFaultOfAKafkaTarget(

@@ -107,7 +107,11 @@ final class NodeRoles {
   void startIndex() {
     LeaderClassPreloader.start();
     ShardThreads threads = services.shardThreads().orElseThrow();
-    var events = shutdown.add("events", new TargetClients(services.meters()));
+    var events =
+        shutdown.add(
+            "events",
+            new TargetClients(
+                services.meters(), services.getControlLoop().scheduler()::getEpochMillis));
     view.addListener(
         services.getControlLoop().scheduler(),
         snapshot -> events.retainTargets(snapshot.getMap().getNotificationTargetsList()));

@@ -27,7 +27,7 @@ public interface EventPublisher {
 
   /**
    * Completes, on any thread, once {@code target} has acknowledged all of {@code events}. It fails
-   * after a timeout, with a message for the operator that has no secret.
+   * with a {@link DeliveryException}, at the latest after a timeout.
    */
   CompletableFuture<?> publishEvents(NotificationTarget target, List<Event> events);
 }
