@@ -21,6 +21,14 @@ public interface StateMachine<C extends MessageLite, R> {
    */
   R applyCommand(KeyValueBatch batch, EntryContext context, C command);
 
+  /**
+   * Estimates how many rows {@code command} changes beyond those that its size implies. The leader
+   * calls it before it logs the command, and limits each entry by the sum.
+   */
+  default long estimateRowCount(KeyValueReader store, C command) {
+    return 0;
+  }
+
   /** Rebuilds cached rows: before the first command, and whenever the store has been replaced. */
   default void reloadState(KeyValueReader store) {}
 

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,24 +18,68 @@ public final class KeyValueBatch implements KeyValueReader {
     void accept(byte[] key, byte @Nullable [] value);
   }
 
+  /** Holds changes outside the heap. Reads see them on top of the batch's base. */
+  public interface Overflow extends ChangeConsumer, KeyValueReader {}
+
+  /** Beyond this, a batch that can open an {@link Overflow} moves its changes there. */
+  public static final long MAX_HEAP_BYTES = 16 << 20;
+
+  private static final int CHANGE_OVERHEAD_BYTES = 96;
+
   private record Change(byte @Nullable [] value) {}
 
   private static final Change DELETION = new Change(null);
 
-  private final KeyValueReader base;
+  private final @Nullable Supplier<Overflow> openOverflow;
   private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
+  private KeyValueReader base;
+  private @Nullable Overflow overflow;
+  private long heapBytes;
+  private int openCursorCount;
 
   /** {@code base} must not change while this batch is in use. */
   public KeyValueBatch(KeyValueReader base) {
+    this(base, null);
+  }
+
+  public KeyValueBatch(KeyValueReader base, @Nullable Supplier<Overflow> openOverflow) {
     this.base = base;
+    this.openOverflow = openOverflow;
   }
 
   public void put(byte[] key, byte[] value) {
-    changes.put(key, new Change(value));
+    addChange(key, new Change(value));
   }
 
   public void delete(byte[] key) {
-    changes.put(key, DELETION);
+    addChange(key, DELETION);
+  }
+
+  /** Estimates the heap that the changes take. */
+  public long getHeapBytes() {
+    return heapBytes;
+  }
+
+  /** Returns the holder of the changes that precede those of {@link #forEachChange}, if any. */
+  public @Nullable Overflow findOverflow() {
+    return overflow;
+  }
+
+  private void addChange(byte[] key, Change change) {
+    heapBytes += estimateBytes(key, change) - estimateBytes(key, changes.put(key, change));
+    if (heapBytes > MAX_HEAP_BYTES && openCursorCount == 0 && openOverflow != null) {
+      overflow = overflow == null ? openOverflow.get() : overflow;
+      base = overflow;
+      forEachChange(overflow);
+      changes.clear();
+      heapBytes = 0;
+    }
+  }
+
+  private static int estimateBytes(byte[] key, @Nullable Change change) {
+    return change == null
+        ? 0
+        : CHANGE_OVERHEAD_BYTES + key.length + (change.value() == null ? 0 : change.value().length);
   }
 
   /** Passes the last change of each key to {@code consumer}, in key order. */
@@ -59,6 +104,7 @@ public final class KeyValueBatch implements KeyValueReader {
     MergingCursor(byte[] startKey, byte[] endKey) {
       super(startKey, endKey);
       baseCursor = base.openCursor(startKey, endKey);
+      openCursorCount++;
       setEntry(merge(changes.ceilingEntry(startKey)));
     }
 
@@ -100,6 +146,7 @@ public final class KeyValueBatch implements KeyValueReader {
 
     @Override
     public void close() {
+      openCursorCount--;
       baseCursor.close();
     }
   }

@@ -29,7 +29,8 @@ final class EmptyRanges {
   private static final int MAX_SPLIT_COUNT = 16;
 
   /**
-   * A snapshot that is older by more batches adds no range, which bounds what it holds and checks.
+   * A snapshot that is older by more batches, or by larger ones, adds no range. That bounds what it
+   * holds and checks.
    */
   private static final int MAX_LATER_WRITE_COUNT = 256;
 
@@ -53,7 +54,9 @@ final class EmptyRanges {
   }
 
   private void removeWrittenKeys(KeyValueBatch batch) {
-    if (!rangesByStart.isEmpty()) {
+    if (batch.findOverflow() != null) {
+      rangesByStart.clear();
+    } else if (!rangesByStart.isEmpty()) {
       batch.forEachChange(
           (key, value) -> {
             if (value != null) {
@@ -120,19 +123,28 @@ final class EmptyRanges {
    */
   final class Reader implements AutoCloseable {
     private final List<KeyValueBatch> laterWrites = new ArrayList<>();
+    private long laterWriteBytes;
+    private boolean isOutdated;
     private volatile long sequenceNumber;
 
     Reader() {
       synchronized (EmptyRanges.this) {
         if (runningWrite != null) {
-          laterWrites.add(runningWrite);
+          addLaterWrite(runningWrite);
         }
         readers.add(this);
       }
     }
 
     private void addLaterWrite(KeyValueBatch batch) {
-      if (laterWrites.size() <= MAX_LATER_WRITE_COUNT) {
+      laterWriteBytes += batch.getHeapBytes();
+      isOutdated |=
+          laterWrites.size() >= MAX_LATER_WRITE_COUNT
+              || laterWriteBytes > KeyValueBatch.MAX_HEAP_BYTES
+              || batch.findOverflow() != null;
+      if (isOutdated) {
+        laterWrites.clear();
+      } else {
         laterWrites.add(batch);
       }
     }
@@ -170,7 +182,7 @@ final class EmptyRanges {
     void addRange(byte[] start, byte[] end) {
       synchronized (EmptyRanges.this) {
         Map.Entry<byte[], Range> before = rangesByStart.floorEntry(start);
-        if (laterWrites.size() > MAX_LATER_WRITE_COUNT) {
+        if (isOutdated) {
           return;
         }
         if (before == null || Arrays.compareUnsigned(before.getValue().end(), start) <= 0) {

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Phaser;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -143,11 +144,20 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   }
 
   @Override
+  public KeyValueBatch createBatch() {
+    return new KeyValueBatch(this, () -> new NativeChanges(database, this::reportFailure));
+  }
+
+  @Override
   public void write(KeyValueBatch batch) {
     emptyRanges.beginWrite(batch);
-    try {
-      batch.forEachChange(this::addChange);
-      database.write(writeOptions, writeBatch);
+    try (var overflow = (NativeChanges) batch.findOverflow()) {
+      if (overflow == null) {
+        batch.forEachChange(this::addChange);
+        database.write(writeOptions, writeBatch);
+      } else {
+        overflow.writeAll(batch, writeOptions);
+      }
     } catch (RocksDBException e) {
       throw reportFailure(e);
     } finally {
@@ -422,6 +432,11 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
   }
 
   private Map.@Nullable Entry<byte[], byte[]> readEntry(RocksIterator iterator) {
+    return readEntry(iterator, this::reportFailure);
+  }
+
+  static Map.@Nullable Entry<byte[], byte[]> readEntry(
+      RocksIterator iterator, Function<RocksDBException, UncheckedIOException> reportFailure) {
     if (iterator.isValid()) {
       return Map.entry(iterator.key(), iterator.value());
     }
@@ -429,7 +444,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
       // A read error also invalidates the iterator, and must not pass for the end of the range.
       iterator.status();
     } catch (RocksDBException e) {
-      throw reportFailure(e);
+      throw reportFailure.apply(e);
     }
     return null;
   }

@@ -17,8 +17,10 @@ import io.homeward.consensus.store.Keys;
 import io.homeward.protocol.consensus.AppliedState;
 import io.homeward.protocol.consensus.LogBatch;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,9 @@ final class LogApplier<C extends MessageLite, R> {
 
   /** About a second of a starved node's work. A new leader serves nothing until it is applied. */
   private static final long MAX_QUEUED_BYTES = 2 << 20;
+
+  /** Small entries can change many rows, so those that arrive together may need several writes. */
+  private static final long TARGET_BATCH_BYTES = 4 << 20;
 
   private record ParsedEntry<C extends MessageLite, R>(
       EntryContext context,
@@ -72,6 +77,15 @@ final class LogApplier<C extends MessageLite, R> {
 
   KeyValueReader getRows() {
     return store == null ? new EmptyReader() : store;
+  }
+
+  long estimateRowCount(C command) {
+    try {
+      return stateMachine.estimateRowCount(getRows(), command);
+    } catch (UncheckedIOException _) {
+      // The store has reported the failure, so the replica stops.
+      return 0;
+    }
   }
 
   AppliedState getAppliedState() {
@@ -171,11 +185,27 @@ final class LogApplier<C extends MessageLite, R> {
   }
 
   private void applyEntries(List<ParsedEntry<C, R>> entries, long byteCount, long committedNanos) {
+    Iterator<ParsedEntry<C, R>> remaining = entries.iterator();
+    List<Runnable> completions = new ArrayList<>();
+    while (remaining.hasNext()) {
+      writeBatch(remaining, completions, committedNanos);
+    }
+    queuedBytes.addAndGet(-byteCount);
+    appliedBytes += byteCount;
+    stateMachine.onApplied(getHealthyStore());
+    completions.forEach(Runnable::run);
+  }
+
+  /** Applies at least one of {@code entries}, and adds to {@code completions}. */
+  private void writeBatch(
+      Iterator<ParsedEntry<C, R>> entries, List<Runnable> completions, long committedNanos) {
     RocksKeyValueStore rows = getHealthyStore();
     KeyValueBatch batch = rows.createBatch();
     AppliedState.Builder state = appliedState.toBuilder().setFormatVersion(FORMAT_VERSION);
-    List<Runnable> completions = new ArrayList<>();
-    for (ParsedEntry<C, R> entry : entries) {
+    while (entries.hasNext()
+        && batch.getHeapBytes() < TARGET_BATCH_BYTES
+        && batch.findOverflow() == null) {
+      ParsedEntry<C, R> entry = entries.next();
       List<R> results = new ArrayList<>(entry.commands().size());
       for (C command : entry.commands()) {
         results.add(stateMachine.applyCommand(batch, entry.context(), command));
@@ -192,10 +222,6 @@ final class LogApplier<C extends MessageLite, R> {
     appliedState = state.build();
     batch.put(APPLIED_STATE_KEY, appliedState.toByteArray());
     rows.write(batch);
-    queuedBytes.addAndGet(-byteCount);
-    appliedBytes += byteCount;
-    stateMachine.onApplied(rows);
-    completions.forEach(Runnable::run);
   }
 
   private void queueRows(GroupDisk disk, HostContext.BlockingCall<RocksKeyValueStore> opening)

@@ -12,6 +12,7 @@ import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.ConsensusException.Reason;
 import io.homeward.consensus.LeaderClock;
 import io.homeward.consensus.LeadershipTracker;
+import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.jraft.RaftNode;
 import io.homeward.protocol.consensus.LogBatch;
 import io.micrometer.core.instrument.Timer;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 
 /**
  * Packs a leader's commands into log entries. An idle group proposes at once; a busy one collects
@@ -41,6 +43,14 @@ final class ProposalQueue<C extends MessageLite, R> {
   private static final int TARGET_ENTRY_BYTES = 256 << 10;
   private static final int MAX_WAITING_ENTRY_COUNT = 128;
 
+  /** By {@link StateMachine#estimateRowCount}. Applying them takes about as long as the bytes. */
+  private static final long TARGET_ENTRY_ROW_COUNT = 4096;
+
+  /** A command with this many rows is costly, and is refused while others delay the cheap ones. */
+  private static final long COSTLY_ROW_COUNT = 1024;
+
+  private static final long MAX_PENDING_COSTLY_ROW_COUNT = 16_384;
+
   /** The commands of one entry, and those who wait for them. */
   final class Proposal implements Closure {
     private final List<C> commands = new ArrayList<>();
@@ -49,6 +59,8 @@ final class ProposalQueue<C extends MessageLite, R> {
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private List<Integer> targetVoterNodeIds = List.of();
     private int byteCount;
+    private long rowCount;
+    private long costlyRowCount;
     private final long openedNanos = scheduler.getNanoTime();
     private long proposedNanos;
     private LogBatch batch = LogBatch.getDefaultInstance();
@@ -88,6 +100,7 @@ final class ProposalQueue<C extends MessageLite, R> {
   private final Scheduler scheduler;
   private final LeadershipTracker tracker;
   private final RaftNode node;
+  private final ToLongFunction<C> estimateRowCount;
   private final BatchPace pace;
   private final long batchIntervalNanos;
   private final Timer queueWait;
@@ -96,10 +109,17 @@ final class ProposalQueue<C extends MessageLite, R> {
   private final Deque<Proposal> waiting = new ArrayDeque<>();
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
   private long lastEntryNanos;
+  private long pendingCostlyRowCount;
 
   private boolean isFlushScheduled;
 
-  ProposalQueue(Scheduler scheduler, LeadershipTracker tracker, RaftNode node, HostContext host) {
+  ProposalQueue(
+      Scheduler scheduler,
+      LeadershipTracker tracker,
+      RaftNode node,
+      HostContext host,
+      ToLongFunction<C> estimateRowCount) {
+    this.estimateRowCount = estimateRowCount;
     this.scheduler = scheduler;
     this.tracker = tracker;
     this.node = node;
@@ -116,6 +136,12 @@ final class ProposalQueue<C extends MessageLite, R> {
       return CompletableFuture.failedFuture(
           new ConsensusException(Reason.OVERLOADED, "waitingEntryCount=" + waiting.size()));
     }
+    long rowCount = estimateRowCount.applyAsLong(command);
+    long costlyRowCount = rowCount >= COSTLY_ROW_COUNT ? rowCount : 0;
+    if (costlyRowCount > 0 && pendingCostlyRowCount >= MAX_PENDING_COSTLY_ROW_COUNT) {
+      return CompletableFuture.failedFuture(
+          new ConsensusException(Reason.OVERLOADED, "pendingRowCount=" + pendingCostlyRowCount));
+    }
     ByteString encoded = command.toByteString();
     try {
       // Once logged, a command with unknown content would stop every other replica.
@@ -129,6 +155,9 @@ final class ProposalQueue<C extends MessageLite, R> {
     proposal.encodedCommands.add(encoded);
     proposal.results.add(result);
     proposal.byteCount += encoded.size() + Integer.BYTES;
+    proposal.rowCount += rowCount;
+    proposal.costlyRowCount += costlyRowCount;
+    pendingCostlyRowCount += costlyRowCount;
     return result;
   }
 
@@ -157,7 +186,9 @@ final class ProposalQueue<C extends MessageLite, R> {
   }
 
   private Proposal getOpenProposal() {
-    if (waiting.isEmpty() || waiting.getLast().byteCount >= TARGET_ENTRY_BYTES) {
+    if (waiting.isEmpty()
+        || waiting.getLast().byteCount >= TARGET_ENTRY_BYTES
+        || waiting.getLast().rowCount >= TARGET_ENTRY_ROW_COUNT) {
       waiting.addLast(new Proposal());
       scheduleFlush();
     }
@@ -165,6 +196,9 @@ final class ProposalQueue<C extends MessageLite, R> {
   }
 
   private void finishProposal(Proposal proposal) {
+    pendingCostlyRowCount -= proposal.costlyRowCount;
+    // A proposal can fail twice.
+    proposal.costlyRowCount = 0;
     inFlight.remove(proposal);
     scheduleFlush();
   }

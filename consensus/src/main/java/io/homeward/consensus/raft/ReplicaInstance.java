@@ -84,7 +84,13 @@ final class ReplicaInstance<C extends MessageLite, R> implements RaftListener {
             disk,
             this,
             context.host().meters());
-    proposals = new ProposalQueue<>(scheduler, context.tracker(), node, context.host());
+    proposals =
+        new ProposalQueue<>(
+            scheduler,
+            context.tracker(),
+            node,
+            context.host(),
+            context.applier()::estimateRowCount);
     readBarrier =
         new ReadBarrier(
             scheduler,

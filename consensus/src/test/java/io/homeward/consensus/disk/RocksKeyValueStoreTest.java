@@ -42,6 +42,34 @@ class RocksKeyValueStoreTest {
   }
 
   @Test
+  void largeBatchLeavesTheHeapAndStaysAtomic(@TempDir Path directory) throws IOException {
+    try (var disk = new NodeDisk(directory, ConsensusSettings.DEFAULTS);
+        RocksKeyValueStore store = disk.openGroup(1, _ -> {}).openRows()) {
+      runRandomBatches(store);
+      NavigableMap<byte[], byte[]> previous = new TreeMap<>(expected);
+      KeyValueBatch batch = store.createBatch();
+      for (int round = 0; round < 3; round++) {
+        for (int index = 0; index < 20; index++) {
+          batch.put(new byte[] {(byte) 0xFE, (byte) index}, new byte[1 << 20]);
+          assertThat(batch.getHeapBytes()).isLessThanOrEqualTo(KeyValueBatch.MAX_HEAP_BYTES);
+        }
+        for (int index = 0; index < 20; index++) {
+          batch.delete(new byte[] {(byte) 0xFE, (byte) index});
+        }
+        assertMatchesExpected(batch);
+        batch.delete(expected.pollFirstEntry().getKey());
+        expected.put(expected.lastKey(), new byte[round]);
+        batch.put(expected.lastKey(), new byte[round]);
+      }
+      previous.forEach((key, value) -> assertThat(store.get(key)).isEqualTo(value));
+
+      store.write(batch);
+
+      assertMatchesExpected(store);
+    }
+  }
+
+  @Test
   void snapshotIgnoresLaterWritesAndDelaysClosing(@TempDir Path directory) throws IOException {
     try (var disk = new NodeDisk(directory, ConsensusSettings.DEFAULTS)) {
       RocksKeyValueStore store = disk.openGroup(1, _ -> {}).openRows();

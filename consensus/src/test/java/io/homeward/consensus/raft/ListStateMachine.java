@@ -21,6 +21,9 @@ final class ListStateMachine implements StateMachine<StringValue, EntryContext> 
   /** The one command that overwrites a row. */
   static final String REPLACE_LAST_VALUE = "replace";
 
+  /** Commands that start with it are said to change many rows. */
+  static final String COSTLY_PREFIX = "costly";
+
   private static final byte[] LENGTH_KEY = {(byte) 0x80};
   private static final byte[] RESUME_KEY = {(byte) 0x81};
 
@@ -60,6 +63,11 @@ final class ListStateMachine implements StateMachine<StringValue, EntryContext> 
       batch.put(RESUME_KEY, lastResume.toByteArray());
     }
     return context;
+  }
+
+  @Override
+  public long estimateRowCount(KeyValueReader store, StringValue command) {
+    return command.getValue().startsWith(COSTLY_PREFIX) ? 12_800 : 0;
   }
 
   @Override

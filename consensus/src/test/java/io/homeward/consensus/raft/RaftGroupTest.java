@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,28 @@ class RaftGroupTest {
     cluster.writeValues(1000);
     cluster.stopNode(leader);
     cluster.assertConsistent(FIVE_NODES.stream().filter(id -> id != leader).toList());
+  }
+
+  @Test
+  void givesEachCostlyCommandAnEntryAndRefusesOnlyTheirExcess() {
+    for (int round = 0; round < 2; round++) {
+      List<CompletableFuture<EntryContext>> results =
+          cluster.callLeader(
+              group -> {
+                List<CompletableFuture<EntryContext>> proposals =
+                    Stream.of("costly-a", "costly-b", "costly-c", "cheap")
+                        .map(name -> group.propose(StringValue.of(name + System.nanoTime())))
+                        .toList();
+                return CompletableFuture.allOf(proposals.get(0), proposals.get(1), proposals.get(3))
+                    .thenApply(_ -> proposals);
+              });
+
+      assertThat(results.get(1).join().index()).isGreaterThan(results.get(0).join().index());
+      assertThat(results.get(2).exceptionNow())
+          .isInstanceOfSatisfying(
+              ConsensusException.class,
+              e -> assertThat(e.getReason()).isEqualTo(ConsensusException.Reason.OVERLOADED));
+    }
   }
 
   @Test

@@ -112,6 +112,10 @@ final class ChangeLog {
     }
   }
 
+  int countSubscribers(long bucketId) {
+    return subscriptions.containsRow(bucketId) ? subscriptions.row(bucketId).size() : 0;
+  }
+
   /** Holds the ranges that the next change frees, and returns true, if a standby is attached. */
   boolean holdForStandby(KeyValueBatch batch, long bucketId, List<Fragment> fragments) {
     for (Subscription.Builder subscription : subscriptions.row(bucketId).values()) {

@@ -82,6 +82,11 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   }
 
   @Override
+  public long estimateRowCount(KeyValueReader store, Command command) {
+    return new CommandCosts(store, changeLog::countSubscribers).estimateRowCount(command);
+  }
+
+  @Override
   public void reloadState(KeyValueReader store) {
     fences.reloadState(store);
     numbers.reloadState(store);

@@ -257,7 +257,7 @@ public final class UploadTable {
         RowKeys.createUploadListingKey(upload.getBucketId(), info.getKey(), info.getUploadId()));
   }
 
-  private static NavigableMap<Integer, SegmentRow> readParts(KeyValueReader store, long number) {
+  static NavigableMap<Integer, SegmentRow> readParts(KeyValueReader store, long number) {
     NavigableMap<Integer, SegmentRow> parts = new TreeMap<>();
     try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.PART, number))) {
       for (; cursor.isValid(); cursor.next()) {
@@ -296,7 +296,7 @@ public final class UploadTable {
   }
 
   /** Returns 0, which no upload has, for a malformed id. */
-  private static long parseUploadId(String uploadId) {
+  static long parseUploadId(String uploadId) {
     int suffixIndex = uploadId.indexOf('-');
     String digits = suffixIndex < 0 ? uploadId : uploadId.substring(0, suffixIndex);
     return Objects.requireNonNullElse(Longs.tryParse(digits, 16), 0L);

@@ -44,6 +44,10 @@ final class TestShard {
     return result;
   }
 
+  long estimateRowCount(Command.Builder command) {
+    return stateMachine.estimateRowCount(store, command.build());
+  }
+
   /** Drops all that the state machine holds in memory. */
   void restart() {
     stateMachine.reloadState(store);

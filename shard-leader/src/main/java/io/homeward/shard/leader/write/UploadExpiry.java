@@ -143,6 +143,7 @@ public final class UploadExpiry implements Cancellable {
             .map(shared -> scheduler.getEpochMillis() - shared.getEraseDeadlineMillis() / 4)
             .orElse(oldestMillis);
     List<CompletableFuture<CommandResult>> removals = new ArrayList<>();
+    CompletableFuture<CommandResult> lastAbort = CompletableFuture.completedFuture(null);
     for (UploadRow upload : page) {
       long changedMillis =
           Math.max(
@@ -159,7 +160,13 @@ public final class UploadExpiry implements Cancellable {
                           upload.getInfo(), bucket.getSettings().getMinimumNumber()))
               .isEmpty()) {
         var command = Command.newBuilder().setExpireUploadNumber(UploadTable.getNumber(upload));
-        removals.add(group.propose(command.build()));
+        if (upload.hasCompletedObject()) {
+          removals.add(group.propose(command.build()));
+        } else {
+          // An abort may delete 10,000 parts, so writes wait for one at a time.
+          lastAbort = lastAbort.thenCompose(_ -> group.propose(command.build()));
+          removals.add(lastAbort);
+        }
       }
     }
     return Futures.collectAll(removals);
