@@ -9,6 +9,7 @@ on loopback, or on the address in the variable HOST.
 import hmac
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -22,6 +23,8 @@ from botocore.exceptions import ClientError
 
 # An event without an answer is sent again after 30 s, so queue longer work instead.
 FFMPEG_TIMEOUT_SECONDS = 20
+# A deleted clip or bucket, a clip with SSE-C, and a thumbnail's key above 1,024 bytes.
+PERMANENT_ERROR_CODES = {"NoSuchKey", "NoSuchBucket", "InvalidRequest", "KeyTooLongError"}
 AUTHORIZATION = f"Bearer {os.environ['TOKEN']}".encode()
 CLIENTS_BY_REGION = {
     region: boto3.client("s3", endpoint_url=endpoint, region_name=region)
@@ -37,12 +40,9 @@ def make_thumbnail(record: dict[str, Any]) -> None:
     key = unquote_plus(record["s3"]["object"]["key"])
     with tempfile.TemporaryDirectory() as directory:
         clip_path = os.path.join(directory, "clip")
-        try:
-            s3.download_file(bucket, key, clip_path)
-        except ClientError as error:
-            if error.response["Error"]["Code"] == "404":
-                return
-            raise
+        # download_file begins with a HEAD, whose errors have no code.
+        with open(clip_path, "wb") as clip:
+            shutil.copyfileobj(s3.get_object(Bucket=bucket, Key=key)["Body"], clip)
         # "-f mp4" keeps an uploaded playlist from making ffmpeg read other files.
         command = ["ffmpeg", "-loglevel", "error", "-nostdin", "-f", "mp4", "-i", clip_path]
         command += ["-vf", "scale=320:-2", "-frames:v", "1", "-f", "mjpeg", "-"]
@@ -57,6 +57,17 @@ def make_thumbnail(record: dict[str, Any]) -> None:
     print(f"Made a thumbnail of key={key!r} in region={region}", flush=True)
 
 
+def handle_creation(record: dict[str, Any]) -> None:
+    """Returns normally after a failure that a repetition of the event would have too."""
+    key = unquote_plus(record["s3"]["object"]["key"])
+    try:
+        make_thumbnail(record)
+    except ClientError as error:
+        if error.response["Error"]["Code"] not in PERMANENT_ERROR_CODES:
+            raise
+        print(f"key={key!r} gets no thumbnail: {error}", flush=True)
+
+
 class EventHandler(BaseHTTPRequestHandler):
     """An exception closes the connection without an answer, so the event is sent again."""
 
@@ -66,7 +77,7 @@ class EventHandler(BaseHTTPRequestHandler):
             return
         for record in json.loads(self.rfile.read(int(self.headers["Content-Length"])))["Records"]:
             if record["eventName"].startswith("ObjectCreated:"):
-                make_thumbnail(record)
+                handle_creation(record)
         self.send_response(HTTPStatus.NO_CONTENT)
         self.end_headers()
 

@@ -41,7 +41,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} may hold writes that its shard lacks; run homeward status."}
       - alert: HomewardSubscriberDetached
-        expr: max by (bucket, target) (homeward_cluster_subscriber_detached) == 1
+        expr: max by (bucket, target) (homeward_cluster_subscriber_detached == 1 or homeward_cluster_subscriber_discarded_changes > 0)
         labels: {severity: page}
         annotations: {summary: "{{ $labels.target }} misses changes of {{ $labels.bucket }}; run homeward status."}
       - alert: HomewardSubscriberBehind

@@ -22,6 +22,8 @@ node's setting that replicas need not agree on. The byte limit covers all queues
 
 ## Delivery
 
+The window and the trimming that this file describes for events were replaced; see [event-delivery.md](event-delivery.md).
+
 A failed batch keeps one of the slots for batches in flight, and is repeated alone. Going back to the cursor would let one event that a webhook
 always refuses, such as a damaged clip, stop its shard. Now it holds back only the trimming.
 

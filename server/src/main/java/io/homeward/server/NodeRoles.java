@@ -25,12 +25,12 @@ import io.homeward.s3.S3Server;
 import io.homeward.s3.S3Settings;
 import io.homeward.server.config.CertificateFiles;
 import io.homeward.server.config.NodeConfig;
-import io.homeward.shard.api.EventPublisher;
 import io.homeward.shard.client.ShardedIndexClient;
 import io.homeward.shard.client.routing.IndexRouter;
 import io.homeward.shard.leader.IndexNode;
 import io.homeward.shard.leader.ShardLoop;
 import io.homeward.shard.leader.catalog.LeaderEnvironment;
+import io.homeward.shard.leader.changes.EventDispatcher;
 import io.homeward.shard.leader.read.FirstBytesReader;
 import io.homeward.shard.leader.read.ReadLoops;
 import io.homeward.shard.leader.thread.ForwardingRpcClient;
@@ -115,6 +115,7 @@ final class NodeRoles {
     view.addListener(
         services.getControlLoop().scheduler(),
         snapshot -> events.retainTargets(snapshot.getMap().getNotificationTargetsList()));
+    var dispatcher = new EventDispatcher(events, services.getControlLoop().scheduler(), view);
     var index =
         new IndexNode(
             config.node().id(),
@@ -123,7 +124,7 @@ final class NodeRoles {
             Streams.zip(
                     threads.getSchedulers().stream(),
                     services.loops().stream(),
-                    (scheduler, carrier) -> createShardLoop(scheduler, carrier, events))
+                    (scheduler, carrier) -> createShardLoop(scheduler, carrier, dispatcher))
                 .toList(),
             new ReadLoops(
                 services.listingLoop().router(),
@@ -170,7 +171,7 @@ final class NodeRoles {
     return gateways;
   }
 
-  private ShardLoop createShardLoop(Scheduler scheduler, NodeLoop carrier, EventPublisher events) {
+  private ShardLoop createShardLoop(Scheduler scheduler, NodeLoop carrier, EventDispatcher events) {
     var client = new ForwardingRpcClient(carrier.rpc(), scheduler);
     IndexRouter router = shutdown.add("index router", new IndexRouter(client, view, health));
     return new ShardLoop(

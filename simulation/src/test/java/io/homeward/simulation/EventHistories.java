@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.homeward.consensus.EntryContext;
 import io.homeward.protocol.cluster.EventType;
 import io.homeward.protocol.index.ChangeCause;
+import io.homeward.protocol.index.ChangeDeletion;
 import io.homeward.protocol.index.ChangeLogCommand;
 import io.homeward.protocol.index.ChangeRow;
 import io.homeward.protocol.index.Command;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -88,8 +90,18 @@ final class EventHistories {
   void recordCommand(int shardId, ReferenceShard shard, EntryContext context, Command command) {
     ChangeLogCommand change = command.getChangeLog();
     if (change.hasDetachmentReason() && isSubscribed(change.getBucketId())) {
-      recordDetachment(
-          shardId, getSubscription(shard, change.getBucketId(), change.getSubscriberId()));
+      detachmentCount++;
+      Subscription subscription =
+          getSubscription(shard, change.getBucketId(), change.getSubscriberId());
+      // Only the events that had not been trimmed as delivered are excused.
+      excuseEvents(shardId, subscription, each -> each > subscription.getTrimmedSequence());
+    }
+    if (change.getDeletion().getIsDiscarded() && isSubscribed(change.getBucketId())) {
+      ChangeDeletion.Range range = change.getDeletion().getRanges(0);
+      excuseEvents(
+          shardId,
+          getSubscription(shard, change.getBucketId(), change.getSubscriberId()),
+          each -> each > range.getAfterSequence() && each <= range.getLastSequence());
     }
     Write write = command.getWrite();
     CommandResult result = shard.getResult(context);
@@ -219,18 +231,13 @@ final class EventHistories {
         .orElse(Subscription.getDefaultInstance());
   }
 
-  /** It excuses only the events that had not been trimmed as delivered. */
-  private void recordDetachment(int shardId, Subscription subscription) {
-    detachmentCount++;
+  private void excuseEvents(int shardId, Subscription subscription, LongPredicate isExcused) {
     expectations.forEach(
         (feed, expected) -> {
           if (feed.targetId() == subscription.getSubscriber().getId()
               && feed.key().bucketId() == KeyHistories.getOriginId(subscription.getBucketId())) {
             expected.stream()
-                .filter(
-                    each ->
-                        each.shardId == shardId
-                            && each.queueSequence > subscription.getTrimmedSequence())
+                .filter(each -> each.shardId == shardId && isExcused.test(each.queueSequence))
                 .forEach(each -> each.isRequired = false);
           }
         });

@@ -56,15 +56,19 @@ final class EventWorkload {
             .filter(each -> each.getSubscriber().hasEvents())
             .toList();
     subscriptions.stream()
-        .filter(each -> !ChangeQueues.isAttached(each))
+        .filter(EventWorkload::hasMissedEvents)
         .findFirst()
         .ifPresent(this::reattach);
     return subscriptions.stream()
         .allMatch(
             each ->
-                ChangeQueues.isAttached(each)
+                !hasMissedEvents(each)
                     && each.getBackfillCursor().isEmpty()
                     && each.getTrimmedSequence() == each.getLastSequence());
+  }
+
+  private static boolean hasMissedEvents(Subscription subscription) {
+    return !ChangeQueues.isAttached(subscription) || subscription.getDiscardedCount() > 0;
   }
 
   private void reattach(Subscription subscription) {

@@ -66,7 +66,9 @@ enum RemovedFence {
       RowBatch.Builder batch = rewritten.getStandbyBuilder().getBatchBuilder();
       batch.setVerifiedCommit(
           StandbyPositions.getPosition(row, batch.getSourceShardId()).getSnapshotCommit());
-    } else if (this == DELIVERY_CURSOR && command.getChangeLog().hasAcknowledgedSequence()) {
+    } else if (this == DELIVERY_CURSOR
+        && (command.getChangeLog().hasAcknowledgedSequence()
+            || command.getChangeLog().hasDeletion())) {
       rewritten.getChangeLogBuilder().setAcknowledgedSequence(Long.MAX_VALUE);
     } else if (this == ID_SKIP && command.hasStartResume()) {
       return noOperation;

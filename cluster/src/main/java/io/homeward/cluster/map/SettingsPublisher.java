@@ -4,6 +4,7 @@ import io.homeward.cluster.BackgroundTasks;
 import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.ClusterMap;
@@ -37,7 +38,7 @@ public final class SettingsPublisher {
   public static List<Node> listDifferingNodes(ClusterSnapshot snapshot) {
     return snapshot.getIndexNodes().stream()
         .filter(Node::hasConfiguredSettings)
-        .filter(node -> !node.getConfiguredSettings().equals(snapshot.getMap().getSharedSettings()))
+        .filter(node -> !isRecordedAs(snapshot.getMap().getSharedSettings(), node))
         .toList();
   }
 
@@ -46,11 +47,14 @@ public final class SettingsPublisher {
         PERIOD,
         () -> {
           ClusterSnapshot snapshot = view.getSnapshot();
+          SharedSettings published =
+              snapshot.featureVersion() >= FeatureVersion.V5
+                  ? configured
+                  : configured.toBuilder().clearMaxChangeLogBytes().build();
           if (InitialMap.isFounded(snapshot.getMap())
-              && !snapshot.getNode(nodeId).getConfiguredSettings().equals(configured)) {
+              && !snapshot.getNode(nodeId).getConfiguredSettings().equals(published)) {
             tasks.startUnlessRunning(
-                "publish settings",
-                () -> updater.updateMap(map -> recordSettings(map, configured)));
+                "publish settings", () -> updater.updateMap(map -> recordSettings(map, published)));
           }
         });
   }
@@ -60,9 +64,24 @@ public final class SettingsPublisher {
         MapEntries.getIndex(map.getNodesList(), node -> node.getId() == nodeId, "nodeId=" + nodeId);
     Node entry = map.getNodes(index);
     if (!map.hasSharedSettings()
-        || (entry.hasConfiguredSettings() && !entry.getConfiguredSettings().equals(configured))) {
+        || (entry.hasConfiguredSettings() && !isRecordedAs(configured, entry))) {
       map.setSharedSettings(configured);
+    } else if (entry.hasConfiguredSettings()
+        && entry.getConfiguredSettings().getMaxChangeLogBytes() == 0) {
+      // Each node has had its own limit until the upgrade, and the highest one loses no event.
+      long sharedBytes = map.getSharedSettings().getMaxChangeLogBytes();
+      map.getSharedSettingsBuilder()
+          .setMaxChangeLogBytes(Math.max(sharedBytes, configured.getMaxChangeLogBytes()));
     }
     return map.setNodes(index, entry.toBuilder().setConfiguredSettings(configured));
+  }
+
+  /** Ignores a setting that the node has not published yet, because it is newer than its entry. */
+  private static boolean isRecordedAs(SharedSettings settings, Node node) {
+    SharedSettings recorded = node.getConfiguredSettings();
+    return recorded.equals(
+        recorded.getMaxChangeLogBytes() == 0
+            ? settings.toBuilder().clearMaxChangeLogBytes().build()
+            : settings);
   }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param lagSeconds the age of the oldest of them
  * @param lastError the latest failure that a current shard leader has had, even if it has passed
  * @param detachmentReason why a shard queues no changes for it
+ * @param discardedCount the refused events that were given up since its attachment
  */
 public record SubscriberStatus(
     String bucket,
@@ -19,4 +20,5 @@ public record SubscriberStatus(
     @Nullable String lastError,
     @Nullable String lastErrorAt,
     @Nullable String detachmentReason,
+    long discardedCount,
     boolean isBackfilling) {}

@@ -119,6 +119,11 @@ public final class StatusGauges {
         "1 if a shard queues no changes for the target",
         tags,
         subscriber.detachmentReason() != null);
+    add(
+        "subscriber.discarded.changes",
+        "Refused events that were given up",
+        tags,
+        subscriber.discardedCount());
     if (subscriber.lastErrorAt() != null) {
       add(
           "subscriber.last.error.timestamp.seconds",

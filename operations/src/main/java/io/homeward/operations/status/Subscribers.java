@@ -57,6 +57,11 @@ final class Subscribers {
     List<String> warnings = new ArrayList<>();
     for (SubscriberStatus each : subscribers) {
       String subject = "Target %s of bucket %s".formatted(each.target(), each.bucket());
+      if (each.discardedCount() > 0) {
+        warnings.add(
+            "%s has refused %d events for so long that they were discarded. `homeward notification-target reattach %s --bucket %s` ends this warning."
+                .formatted(subject, each.discardedCount(), each.target(), each.bucket()));
+      }
       if (each.detachmentReason() != null) {
         warnings.add(
             "%s is detached and misses events: %s. Repair it, then run `homeward notification-target reattach %s --bucket %s --backfill`."
@@ -157,6 +162,7 @@ final class Subscribers {
             .filter(reason -> !reason.isEmpty())
             .findFirst()
             .orElse(null),
+        subscriptions.stream().mapToLong(Subscription::getDiscardedCount).sum(),
         subscriptions.stream()
             .anyMatch(subscription -> !subscription.getBackfillCursor().isEmpty()));
   }

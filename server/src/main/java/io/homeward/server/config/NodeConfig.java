@@ -69,6 +69,7 @@ public record NodeConfig(
         .setMinCodedBytes(extents.minCodedBytes())
         .setLifecycleDayMillis(simulation.getSharedLifecycleDayMillis())
         .setMultipartExpiryMillis(index.multipartExpiry().toMillis())
+        .setMaxChangeLogBytes(index.maxChangeLogBytes())
         .setVoterReplacementDelayMillis(membership.voterReplacementDelay().toMillis())
         .build();
   }

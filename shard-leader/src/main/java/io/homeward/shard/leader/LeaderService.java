@@ -98,6 +98,7 @@ final class LeaderService implements AutoCloseable {
     releases = new ReleaseDelivery(loop, group);
     changes =
         new ChangeDelivery(
+            homeRegion,
             loop,
             group,
             settings.maxChangeLogBytes(),

@@ -4,12 +4,22 @@ import io.homeward.shard.api.EventPublisher;
 import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.shard.client.routing.IndexRouter;
 import io.homeward.shard.leader.catalog.LeaderEnvironment;
+import io.homeward.shard.leader.changes.EventDispatcher;
 
 /**
  * What the shards on one scheduler use. The router and the environment belong to that scheduler.
  */
 public record ShardLoop(
-    IndexRouter router, LeaderEnvironment catalogEnvironment, EventPublisher eventPublisher) {
+    IndexRouter router, LeaderEnvironment catalogEnvironment, EventDispatcher eventDispatcher) {
+  /** Creates the only loop of a node. */
+  public ShardLoop(
+      IndexRouter router, LeaderEnvironment catalogEnvironment, EventPublisher eventPublisher) {
+    this(
+        router,
+        catalogEnvironment,
+        new EventDispatcher(eventPublisher, router.getScheduler(), router.getClusterView()));
+  }
+
   public ExtentCatalogClient createCatalogClient() {
     return new ExtentCatalogClient(router, router.getClusterView(), catalogEnvironment.random());
   }

@@ -267,7 +267,7 @@ class EventDeliveryTest {
         .mapToObj(cluster.consensus::getLatestState);
   }
 
-  private static SharedSettings.Builder createSharedSettings(Duration eraseDeadline) {
+  static SharedSettings.Builder createSharedSettings(Duration eraseDeadline) {
     return SharedSettings.newBuilder()
         .setEraseDeadlineMillis(eraseDeadline.toMillis())
         .setGracePeriodMillis(10_000)

@@ -5,14 +5,17 @@ import com.google.common.collect.TreeBasedTable;
 import com.google.protobuf.ByteString;
 import io.homeward.consensus.Terms;
 import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueCursor;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.consensus.store.Keys;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.Subscriber;
 import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.index.ChangeCause;
+import io.homeward.protocol.index.ChangeDeletion;
 import io.homeward.protocol.index.ChangeLogCommand;
 import io.homeward.protocol.index.ChangeRow;
+import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.ObjectEvent;
 import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.Subscription;
@@ -159,15 +162,20 @@ final class ChangeLog {
     }
   }
 
-  void applyCommand(KeyValueBatch batch, long nowMillis, ChangeLogCommand command) {
+  CommandResult applyCommand(KeyValueBatch batch, long nowMillis, ChangeLogCommand command) {
     Subscription.Builder subscription =
         subscriptions.get(command.getBucketId(), command.getSubscriberId());
+    var result = CommandResult.newBuilder();
     if (subscription == null) {
-      return;
+      return result.build();
     }
     switch (command.getKindCase()) {
       case ACKNOWLEDGED_SEQUENCE ->
           trimRows(batch, subscription, command.getAcknowledgedSequence());
+      case DELETION -> {
+        result.setDeletedSequence(deleteRanges(batch, subscription, command.getDeletion()));
+        skipDeletedRows(batch, subscription);
+      }
       case DETACHMENT_REASON -> detach(subscription, command.getDetachmentReason());
       case BACKFILL_ROW_COUNT ->
           continueBackfill(batch, nowMillis, subscription, command.getBackfillRowCount());
@@ -184,6 +192,7 @@ final class ChangeLog {
       case KIND_NOT_SET -> {}
     }
     saveSubscription(batch, subscription);
+    return result.build();
   }
 
   private static void attach(Subscription.Builder subscription, Subscriber subscriber) {
@@ -194,6 +203,7 @@ final class ChangeLog {
     subscription
         .clearIsRemoved()
         .clearDetachmentReason()
+        .clearDiscardedCount()
         .setAttachedSequence(subscription.getLastSequence());
     if (subscriber.getRequestsBackfill()) {
       subscription.setBackfillCursor(
@@ -236,10 +246,7 @@ final class ChangeLog {
       for (int rowCount = 0; cursor.isValid() && rowCount < MAX_TRIMMED_ROW_COUNT; rowCount++) {
         subscription.setTrimmedSequence(SubscriptionId.getSequence(cursor.getKey()));
         if (subscription.getTrimmedSequence() > acknowledgedSequence) {
-          subscription
-              .setRowCount(subscription.getRowCount() - 1)
-              .setByteCount(
-                  subscription.getByteCount() - cursor.getKey().length - cursor.getValue().length);
+          subtractRow(subscription, cursor);
         }
         batch.delete(cursor.getKey());
         cursor.next();
@@ -254,6 +261,58 @@ final class ChangeLog {
       heldReleases.releaseRanges(
           batch, SubscriptionId.of(subscription), startSequence, subscription.getTrimmedSequence());
     }
+  }
+
+  /** Returns the sequence up to which the ranges have no rows any longer. */
+  private static long deleteRanges(
+      KeyValueBatch batch, Subscription.Builder subscription, ChangeDeletion deletion) {
+    int rowCount = 0;
+    long reachedSequence = 0;
+    for (ChangeDeletion.Range range : deletion.getRangesList()) {
+      reachedSequence = range.getLastSequence();
+      long afterSequence =
+          Math.max(range.getAfterSequence(), subscription.getAcknowledgedSequence());
+      if (afterSequence >= reachedSequence) {
+        continue;
+      }
+      try (var cursor =
+          SubscriptionId.of(subscription).openCursor(batch, afterSequence, reachedSequence)) {
+        for (; cursor.isValid(); cursor.next()) {
+          long sequence = SubscriptionId.getSequence(cursor.getKey());
+          if (deletion.getIsDiscarded()) {
+            subscription.setDiscardedCount(subscription.getDiscardedCount() + 1);
+          } else {
+            subscription.setDeliveredSequence(
+                Math.max(sequence, subscription.getDeliveredSequence()));
+          }
+          subtractRow(subscription, cursor);
+          batch.delete(cursor.getKey());
+          if (++rowCount == MAX_TRIMMED_ROW_COUNT) {
+            return sequence;
+          }
+        }
+      }
+    }
+    return reachedSequence;
+  }
+
+  /** Moves the queue's start to its first row, so that no later cursor passes the deleted ones. */
+  private static void skipDeletedRows(KeyValueBatch batch, Subscription.Builder subscription) {
+    long acknowledgedSequence = subscription.getAcknowledgedSequence();
+    List<ChangeRow> first =
+        ChangeQueues.readChanges(batch, subscription.build(), acknowledgedSequence, 1);
+    long startSequence =
+        first.isEmpty() ? subscription.getLastSequence() : first.getFirst().getSequence() - 1;
+    if (subscription.getTrimmedSequence() == acknowledgedSequence) {
+      subscription.setTrimmedSequence(startSequence);
+    }
+    subscription.setAcknowledgedSequence(startSequence);
+  }
+
+  private static void subtractRow(Subscription.Builder subscription, KeyValueCursor row) {
+    subscription
+        .setRowCount(subscription.getRowCount() - 1)
+        .setByteCount(subscription.getByteCount() - row.getKey().length - row.getValue().length);
   }
 
   /** The scan is in log order with the writes, so a later change of a key gets a later row. */

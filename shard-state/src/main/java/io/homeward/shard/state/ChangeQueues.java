@@ -1,5 +1,6 @@
 package io.homeward.shard.state;
 
+import io.homeward.consensus.store.KeyValueCursor;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.index.ChangeRow;
 import io.homeward.protocol.index.Subscription;
@@ -51,11 +52,19 @@ public final class ChangeQueues {
     try (var cursor =
         SubscriptionId.of(subscription)
             .openCursor(store, afterSequence, subscription.getLastSequence())) {
-      for (; cursor.isValid() && rows.size() < maxRowCount; cursor.next()) {
-        rows.add(Rows.parseRow(ChangeRow.parser(), cursor.getValue()));
+      for (; cursor.isValid(); cursor.next()) {
+        rows.add(parseRow(cursor));
+        if (rows.size() >= maxRowCount) {
+          // Many deleted rows may precede the next one.
+          break;
+        }
       }
     }
     return rows;
+  }
+
+  public static ChangeRow parseRow(KeyValueCursor cursor) {
+    return Rows.parseRow(ChangeRow.parser(), cursor.getValue());
   }
 
   /** Returns the time of the queue's first row after {@code afterSequence}. */

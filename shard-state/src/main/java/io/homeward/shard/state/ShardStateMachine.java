@@ -183,8 +183,9 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
         }
       }
       case SET_BUCKET_SETTINGS -> applySettings(batch, command.getSetBucketSettings());
-      case CHANGE_LOG ->
-          changeLog.applyCommand(batch, context.epochMillis(), command.getChangeLog());
+      case CHANGE_LOG -> {
+        return changeLog.applyCommand(batch, context.epochMillis(), command.getChangeLog());
+      }
       case STANDBY -> {
         return command.getStandby().hasRecovery()
             ? recoverVersions(batch, context.epochMillis(), command.getStandby())

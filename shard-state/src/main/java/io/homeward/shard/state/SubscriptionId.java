@@ -28,7 +28,7 @@ public record SubscriptionId(long bucketId, long subscriberId) {
   }
 
   /** Returns a cursor over the queue's rows in {@code (afterSequence, lastSequence]}. */
-  KeyValueCursor openCursor(KeyValueReader store, long afterSequence, long lastSequence) {
+  public KeyValueCursor openCursor(KeyValueReader store, long afterSequence, long lastSequence) {
     return store.openCursor(createChangeKey(afterSequence + 1), createChangeKey(lastSequence + 1));
   }
 

@@ -134,6 +134,28 @@ class ChangeLogTest {
   }
 
   @Test
+  void deletionSkipsUndeliveredRowsAndStopsAtItsLimit() {
+    subscribeToEvents(createRule());
+    for (int index = 0; index < 1100; index++) {
+      shard.putObject("key" + index, 1);
+    }
+    List<ChangeRow> rows = readRows(EVENTS);
+    long firstSequence = rows.getFirst().getSequence();
+    long lastSequence = rows.getLast().getSequence();
+
+    assertThat(deleteRange(firstSequence, lastSequence)).isEqualTo(rows.get(1024).getSequence());
+    assertThat(deleteRange(firstSequence, lastSequence)).isEqualTo(lastSequence);
+    assertThat(readRows(EVENTS)).containsExactly(rows.getFirst());
+    assertThat(getSubscription(EVENTS).getRowCount()).isOne();
+    deleteRange(0, firstSequence);
+
+    assertThat(shard.countRows(RowKeys.CHANGE)).isZero();
+    assertThat(getSubscription(EVENTS))
+        .returns(0L, Subscription::getByteCount)
+        .returns(lastSequence, Subscription::getTrimmedSequence);
+  }
+
+  @Test
   void acknowledgementTrimsOnlyItsOwnQueueAndSurvivesARestart() {
     subscribeToEvents(createRule());
     subscribeStandby(1, false);
@@ -314,6 +336,16 @@ class ChangeLogTest {
 
   private CommandResult deleteKey(String key) {
     return shard.deleteObject(DeleteObject.newBuilder().setKey(key));
+  }
+
+  private long deleteRange(long afterSequence, long lastSequence) {
+    ChangeLogCommand.Builder command = EVENTS.createCommand();
+    command
+        .getDeletionBuilder()
+        .addRangesBuilder()
+        .setAfterSequence(afterSequence)
+        .setLastSequence(lastSequence);
+    return shard.applyCommand(Command.newBuilder().setChangeLog(command)).getDeletedSequence();
   }
 
   private void acknowledge(SubscriptionId id, long sequence) {

@@ -23,22 +23,30 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Delivers each subscription's queue to its sink, for one term of a shard's leader. The deliveries
  * are independent, so a sink that fails delays no other.
  */
 public final class ChangeDelivery implements Cancellable {
-  private static final Duration TRIM_DELAY = Duration.ofMillis(100);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(5);
+  private static final OutboxDelivery.Delays SINK_DELAYS =
+      new OutboxDelivery.Delays(Duration.ZERO, Duration.ofMillis(100), Duration.ofSeconds(5));
 
-  private record Delivery(long attachment, OutboxDelivery<?> outbox) {}
+  private record Delivery(
+      long attachment,
+      Consumer<Subscription> follow,
+      Cancellable task,
+      LongSupplier getAttemptedSequence) {}
 
   /** All deliveries have failed since {@code firstNanos}, at {@code acknowledgedSequence}. */
   private record Failure(
       String message, long epochMillis, long acknowledgedSequence, long firstNanos) {}
 
+  private final String homeRegion;
+  private final ShardLoop loop;
   private final Scheduler scheduler;
   private final ReplicatedGroup<Command, CommandResult> group;
   private final Function<Subscription, Optional<ChangeSink>> createSink;
@@ -55,14 +63,18 @@ public final class ChangeDelivery implements Cancellable {
    * @param createSink returns none for a subscriber that reads its queue by itself
    */
   public ChangeDelivery(
+      String homeRegion,
       ShardLoop loop,
       ReplicatedGroup<Command, CommandResult> group,
       long maxByteCount,
       Function<Subscription, Optional<ChangeSink>> createSink) {
+    this.homeRegion = homeRegion;
+    this.loop = loop;
     this.group = group;
     this.createSink = createSink;
     scheduler = loop.router().getScheduler();
-    maintenance = new SubscriptionMaintenance(loop, group, maxByteCount);
+    maintenance =
+        new SubscriptionMaintenance(loop, group, maxByteCount, this::getAttemptedSequence);
     ChangeQueues.listSubscriptions(group.getLocalState())
         .forEach(subscription -> handleChange(SubscriptionId.of(subscription)));
   }
@@ -91,6 +103,16 @@ public final class ChangeDelivery implements Cancellable {
             if (failure != null) {
               status.setLastError(failure.message()).setLastErrorMillis(failure.epochMillis());
             }
+            if (subscription.getSubscriber().hasEvents() && subscription.getRowCount() > 0) {
+              // Most queues make no attempt while their target is down.
+              loop.eventDispatcher()
+                  .findOutage(subscription.getSubscriber().getId())
+                  .ifPresent(
+                      outage ->
+                          status
+                              .setLastError(outage.message())
+                              .setLastErrorMillis(outage.epochMillis()));
+            }
           }
           return statuses.build();
         });
@@ -116,7 +138,7 @@ public final class ChangeDelivery implements Cancellable {
   public void cancel() {
     isCancelled = true;
     maintenance.cancel();
-    deliveries.values().forEach(delivery -> delivery.outbox().cancel());
+    deliveries.values().forEach(delivery -> delivery.task().cancel());
   }
 
   private void followChanges() {
@@ -142,10 +164,10 @@ public final class ChangeDelivery implements Cancellable {
     }
     if (subscription.getRowCount() > 0) {
       if (!deliveries.containsKey(id)) {
-        createSink.apply(subscription).ifPresent(sink -> startDelivery(id, attachment, sink));
+        createDelivery(subscription).ifPresent(delivery -> deliveries.put(id, delivery));
       }
       Optional.ofNullable(deliveries.get(id))
-          .ifPresent(delivery -> delivery.outbox().scheduleDelivery());
+          .ifPresent(delivery -> delivery.follow().accept(subscription));
     }
   }
 
@@ -154,16 +176,30 @@ public final class ChangeDelivery implements Cancellable {
     return delivery != null && delivery.attachment() == attachment;
   }
 
-  private void startDelivery(SubscriptionId id, long attachment, ChangeSink sink) {
-    var outbox =
-        new ChangeOutbox(
-            id, scheduler, group, sink, failure -> handleFailure(id, attachment, failure));
-    var delays = new OutboxDelivery.Delays(sink.getReadDelay(), TRIM_DELAY, MAX_RETRY_DELAY);
-    deliveries.put(id, new Delivery(attachment, new OutboxDelivery<>(scheduler, outbox, delays)));
+  private Optional<Delivery> createDelivery(Subscription subscription) {
+    SubscriptionId id = SubscriptionId.of(subscription);
+    long attachment = subscription.getSubscriber().getAttachment();
+    Consumer<Throwable> onFailure = failure -> handleFailure(id, attachment, failure);
+    if (subscription.getSubscriber().hasEvents()) {
+      var events = new EventDelivery(subscription, homeRegion, loop, group, onFailure);
+      return Optional.of(
+          new Delivery(
+              attachment, events::followSubscription, events, events::getAttemptedSequence));
+    }
+    return createSink
+        .apply(subscription)
+        .map(sink -> new ChangeOutbox(id, scheduler, group, sink, onFailure))
+        .map(outbox -> new OutboxDelivery<>(scheduler, outbox, SINK_DELAYS))
+        .map(outbox -> new Delivery(attachment, _ -> outbox.scheduleDelivery(), outbox, () -> 0));
+  }
+
+  private long getAttemptedSequence(SubscriptionId id) {
+    Delivery delivery = deliveries.get(id);
+    return delivery == null ? 0 : delivery.getAttemptedSequence().getAsLong();
   }
 
   private void stopDelivery(SubscriptionId id) {
-    Optional.ofNullable(deliveries.remove(id)).ifPresent(delivery -> delivery.outbox().cancel());
+    Optional.ofNullable(deliveries.remove(id)).ifPresent(delivery -> delivery.task().cancel());
   }
 
   private void handleFailure(SubscriptionId id, long attachment, Throwable failure) {

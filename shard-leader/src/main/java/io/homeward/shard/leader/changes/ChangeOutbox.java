@@ -67,17 +67,27 @@ final class ChangeOutbox implements Outbox<ChangeBatch> {
    * also waits for a round of heartbeats, which on a busy leader would limit the delivery to fewer
    * rows per second than the shard commits. See journal/decisions/change-log.md.
    */
+  static <T> CompletableFuture<T> readRows(
+      ReplicatedGroup<?, ?> group, boolean isNearTail, Function<KeyValueReader, T> read) {
+    return isNearTail
+        ? completedFuture(read.apply(group.getLocalState()))
+        : group.readInBackground(ReadSize.FEW_ROWS, read);
+  }
+
+  static boolean isRecent(Scheduler scheduler, ChangeRow row) {
+    return Math.abs(scheduler.getEpochMillis() - row.getTimeMillis())
+        < MAX_CACHED_ROW_AGE.toMillis();
+  }
+
   @Override
   public CompletableFuture<Page<ChangeBatch>> readPage(long afterSequence) {
     int batchRowCount = sink.getMaxRowCount();
-    Function<KeyValueReader, Page<ChangeBatch>> read =
-        store -> readPage(store, afterSequence, batchRowCount);
-    return (isNearTail
-            ? completedFuture(read.apply(group.getLocalState()))
-            : group.readInBackground(ReadSize.FEW_ROWS, read))
+    return readRows(group, isNearTail, store -> readPage(store, afterSequence, batchRowCount))
         .thenApply(
             page -> {
-              isNearTail = !page.hasMore() || isRecent(page.batches().getLast().content());
+              isNearTail =
+                  !page.hasMore()
+                      || isRecent(scheduler, page.batches().getLast().content().rows().getLast());
               return page;
             });
   }
@@ -104,11 +114,6 @@ final class ChangeOutbox implements Outbox<ChangeBatch> {
                 isAcknowledged(lastSequence)
                     ? completedFuture(null)
                     : trimRows(firstSequence, lastSequence).thenApply(_ -> null));
-  }
-
-  private boolean isRecent(ChangeBatch batch) {
-    long ageMillis = scheduler.getEpochMillis() - batch.rows().getLast().getTimeMillis();
-    return Math.abs(ageMillis) < MAX_CACHED_ROW_AGE.toMillis();
   }
 
   private boolean isAcknowledged(long sequence) {

@@ -1,6 +1,5 @@
 package io.homeward.shard.leader.changes;
 
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Receives one subscription's changes from one leader. It is called on the shard's scheduler. */
@@ -14,11 +13,6 @@ public interface ChangeSink {
   /** Returns the limit at the start and after a failure. It grows while batches wait for it. */
   default int getMinBatchCount() {
     return getMaxBatchCount();
-  }
-
-  /** Returns how long a change may wait for others, which then share its read and hand-offs. */
-  default Duration getReadDelay() {
-    return Duration.ZERO;
   }
 
   /**

@@ -14,20 +14,17 @@ import java.util.Optional;
 public final class ChangeSinks {
   private ChangeSinks() {}
 
-  /** Without a sink, the subscription's rows accumulate. */
+  /** Notification targets have an {@link EventDelivery} instead of a sink. */
   public static Optional<ChangeSink> createSink(
       Shard shard,
       ShardLoop loop,
       ReplicatedGroup<Command, CommandResult> group,
       Subscription subscription) {
     return switch (subscription.getSubscriber().getKindCase()) {
-      case EVENTS ->
-          Optional.of(
-              new EventSink(loop, shard.getHomeRegion(), subscription.getSubscriber().getId()));
       case STANDBY_BUCKET_ID ->
           Optional.of(
               new StandbySink(shard, SubscriptionId.of(subscription), loop.router(), group));
-      case KIND_NOT_SET -> Optional.empty();
+      case EVENTS, KIND_NOT_SET -> Optional.empty();
     };
   }
 }

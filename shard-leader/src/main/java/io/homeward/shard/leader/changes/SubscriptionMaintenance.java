@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.homeward.cluster.view.BucketLease;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
@@ -14,7 +15,9 @@ import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.index.ChangeDeletion;
 import io.homeward.protocol.index.ChangeLogCommand;
+import io.homeward.protocol.index.ChangeRow;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.Subscription;
@@ -32,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,20 +59,30 @@ final class SubscriptionMaintenance implements Cancellable {
   /** A standby's queue has the batch that awaits its trim, the one in flight, and the next. */
   private static final int MAX_SEEDING_BACKLOG_ROW_COUNT = 3 * 2048;
 
+  /** The events that a target has refused stop its backfill at this fraction of the byte limit. */
+  private static final int REFUSED_BYTES_DIVISOR = 8;
+
+  private static final int MAX_DISCARDED_ROW_COUNT = 1024;
+
   private final ShardLoop loop;
   private final Scheduler scheduler;
   private final ClusterView view;
   private final ReplicatedGroup<Command, CommandResult> group;
-  private final long maxByteCount;
+  private final long configuredMaxByteCount;
+  private final ToLongFunction<SubscriptionId> getAttemptedSequence;
   private final Set<SubscriptionId> pagingIds = new HashSet<>();
   private boolean isChecking;
   private boolean isCancelled;
 
   SubscriptionMaintenance(
-      ShardLoop loop, ReplicatedGroup<Command, CommandResult> group, long maxByteCount) {
+      ShardLoop loop,
+      ReplicatedGroup<Command, CommandResult> group,
+      long configuredMaxByteCount,
+      ToLongFunction<SubscriptionId> getAttemptedSequence) {
     this.loop = loop;
     this.group = group;
-    this.maxByteCount = maxByteCount;
+    this.configuredMaxByteCount = configuredMaxByteCount;
+    this.getAttemptedSequence = getAttemptedSequence;
     scheduler = loop.router().getScheduler();
     view = loop.router().getClusterView();
   }
@@ -95,12 +109,17 @@ final class SubscriptionMaintenance implements Cancellable {
     return subscription.getTrimmedSequence() < subscription.getAcknowledgedSequence();
   }
 
-  private static boolean canContinueBackfill(Subscription subscription) {
-    return !subscription.getBackfillCursor().isEmpty()
-        && subscription.getRowCount()
-            < (subscription.getSubscriber().hasEvents()
-                ? MAX_BACKFILL_BACKLOG_ROW_COUNT
-                : MAX_SEEDING_BACKLOG_ROW_COUNT);
+  private boolean canContinueBackfill(Subscription subscription) {
+    if (subscription.getBackfillCursor().isEmpty()) {
+      return false;
+    }
+    if (!subscription.getSubscriber().hasEvents()) {
+      return subscription.getRowCount() < MAX_SEEDING_BACKLOG_ROW_COUNT;
+    }
+    return subscription.getRowCount() < MAX_BACKFILL_BACKLOG_ROW_COUNT
+        || (getAttemptedSequence.applyAsLong(SubscriptionId.of(subscription))
+                >= Math.max(subscription.getBackfillSequence(), subscription.getAttachedSequence())
+            && subscription.getByteCount() < getMaxByteCount() / REFUSED_BYTES_DIVISOR);
   }
 
   private CompletableFuture<CommandResult> logPage(Subscription subscription) {
@@ -132,6 +151,7 @@ final class SubscriptionMaintenance implements Cancellable {
       isChecking = false;
       return;
     }
+    subscriptions.forEach(this::handleChange);
     List<Subscription> detachable =
         subscriptions.stream().filter(each -> !mayBeAbandoned(each)).toList();
     CompletableFuture.allOf(
@@ -156,7 +176,13 @@ final class SubscriptionMaintenance implements Cancellable {
         || (settings.getStandby().getLeaseAttachment() != 0 && !isRenewingLease);
   }
 
+  private long getMaxByteCount() {
+    long sharedCount = view.getSnapshot().getMap().getSharedSettings().getMaxChangeLogBytes();
+    return sharedCount > 0 ? sharedCount : configuredMaxByteCount;
+  }
+
   private CompletableFuture<?> detachLargest(List<Subscription> subscriptions) {
+    long maxByteCount = getMaxByteCount();
     if (subscriptions.stream().mapToLong(Subscription::getByteCount).sum() <= maxByteCount) {
       return completedFuture(null);
     }
@@ -173,18 +199,59 @@ final class SubscriptionMaintenance implements Cancellable {
             - loop.catalogEnvironment().settings().eraseDeadline().toMillis() / 2;
     return Futures.collectAll(
         subscriptions.stream()
-            .filter(
+            .flatMap(
                 each ->
-                    ChangeQueues.findRowMillis(
-                            group.getLocalState(), each, each.getAcknowledgedSequence())
-                        .filter(millis -> millis < oldestMillis)
-                        .isPresent())
-            .map(
-                each ->
-                    detach(
-                        SubscriptionId.of(each),
-                        "a change waited for half of extents.erase_deadline"))
+                    ChangeQueues.readChanges(
+                            group.getLocalState(), each, each.getAcknowledgedSequence(), 1)
+                        .stream()
+                        .filter(row -> row.getTimeMillis() < oldestMillis)
+                        .map(
+                            row ->
+                                isRefused(each, row)
+                                    ? discardRefused(each, oldestMillis)
+                                    : detach(
+                                        SubscriptionId.of(each),
+                                        "a change waited for half of extents.erase_deadline")))
             .toList());
+  }
+
+  /** Returns whether the target has accepted other events since it could have had {@code row}. */
+  private boolean isRefused(Subscription subscription, ChangeRow row) {
+    SubscriptionId id = SubscriptionId.of(subscription);
+    return view.getSnapshot().featureVersion() >= FeatureVersion.V5
+        && (row.getSequence() < subscription.getDeliveredSequence()
+            || (row.getSequence() <= getAttemptedSequence.applyAsLong(id)
+                && loop.eventDispatcher()
+                    .hasSucceededSince(id.subscriberId(), row.getTimeMillis())));
+  }
+
+  private CompletableFuture<CommandResult> discardRefused(
+      Subscription subscription, long oldestMillis) {
+    SubscriptionId id = SubscriptionId.of(subscription);
+    long afterSequence = subscription.getAcknowledgedSequence();
+    return group
+        .readInBackground(
+            ReadSize.MANY_ROWS,
+            store ->
+                ChangeQueues.readChanges(
+                    store, subscription, afterSequence, MAX_DISCARDED_ROW_COUNT))
+        .thenCompose(
+            rows -> {
+              long lastSequence =
+                  rows.stream()
+                      .takeWhile(
+                          row -> row.getTimeMillis() < oldestMillis && isRefused(subscription, row))
+                      .mapToLong(ChangeRow::getSequence)
+                      .max()
+                      .orElse(afterSequence);
+              LOG.warn("Discarding the refused events of {} up to sequence={}", id, lastSequence);
+              var deletion = ChangeDeletion.newBuilder().setIsDiscarded(true);
+              deletion
+                  .addRangesBuilder()
+                  .setAfterSequence(afterSequence)
+                  .setLastSequence(lastSequence);
+              return propose(id.createCommand().setDeletion(deletion));
+            });
   }
 
   /** A map copy that lacks a bucket or a target may only be older, unless it is refreshed. */

@@ -1,0 +1,52 @@
+# Delivering events to targets that misbehave
+
+## Problem
+
+Each bucket, target and shard had its own window of batches in memory. Independent tests showed three results: the windows' sum
+[exhausted the heap](../bugs/event-backlog-exhausted-the-heap.md), it [overran a slow webhook](../bugs/slow-webhook-got-only-repetitions.md), and
+[refused events filled a window](../bugs/refused-events-stopped-the-others.md). Only the design below was built; the other options were rejected by reasoning.
+
+## Failed rows stay in the store
+
+A queue has two scans. The first gives each row one attempt. The second passes over the rows that are left, again and again. Delivered rows are deleted by range,
+so what is left is exactly what has failed, and a leader needs no list of it.
+
+| Option | Why not |
+|---|---|
+| Keep failed batches in memory, outside the window | Their number has no limit |
+| Move failed rows to a second queue | A logged write per failure, and a new stored format |
+| Give up an event after some attempts, or at a 4xx | It loses events during an outage that looks like a refusal, such as a wrong token |
+
+A refused event cannot stay for ever, because its row has the key's name, which must not outlast the erase deadline. It is discarded at the age at which its target
+used to be detached. That needs evidence that the target works: a later row of the queue was delivered, or the leader's node has had a success since the row's time.
+
+## Two lanes per target and node
+
+A status code does not say whether the event or the target is at fault: the shipped webhook closes the connection for both. So new events and retries have
+separate windows, and known bad events cannot shrink that of the new ones.
+
+| Failure | Window | Pause once the window is 1 | Batch |
+|---|---|---|---|
+| No connection, or no TLS handshake | Halved | Up to 5 s | Read again later, in order |
+| Timeout | Halved, as is the batch size | Up to 200 ms | Halved |
+| 408, 429, 502 to 504, or no valid response | Halved | Up to 200 ms | Halved |
+| Any other status, for a retry | Halved | Up to 200 ms | Halved |
+| Any other status, for a new event | Unchanged | None | Halved |
+
+After 32 failures in a row, new batches are no longer halved at once. Otherwise a target that answers 500 to everything would get 2,000 requests per batch of 1,000.
+
+Growth by one per success until the first timeout would overshoot, and a slow server still works on requests that have timed out. So the window grows fast only while responses take
+under 5 s or near their minimum, slowly up to 15 s, and not beyond. A first version added one per fast response, and delivered 5,967 of the 6,000 events
+that `EventDeliveryTest` expects in 3 s. It now adds two for a response within 0.5 s.
+
+## The budget
+
+A plain queue for the node's 64 MiB would let targets that hang hold all of it. So half is divided evenly among the lanes of all targets in the map, and a lane whose
+last request succeeded quickly borrows up to 8 MiB of the other half. A row counts 2 KiB and eight times its stored size, which covers its JSON.
+
+## What remains
+
+- Retries are in the order of the queue. An event that failed by chance waits for the refused ones before it, at 200 ms each.
+- Events on which a webhook hangs look like an overload. A run of them shrinks the window, and each then delays the new events by up to 30 s.
+- Kafka gets one page per queue at a time. A dead partition no longer causes repetitions in the others, but it stops the queue, since a key's records must stay in order.
+  Skipping it would need a cursor per partition.
