@@ -13,6 +13,10 @@ public final class RpcException extends RuntimeException {
     CONNECTION_LOST,
     /** No response came in time. The request may have been handled, or may be handled later. */
     TIMEOUT,
+    /** The request never left this node, whose send queue was too long. */
+    REQUEST_DROPPED,
+    /** The request was handled, but the receiver's send queue was too long for the response. */
+    RESPONSE_DROPPED,
     /** The handler failed, or the node refused the call or has no handler for the method. */
     REMOTE_ERROR
   }

@@ -6,6 +6,7 @@ import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.DiskUsage;
 import io.homeward.common.Scheduler;
+import io.homeward.common.load.SharedWindow;
 import io.homeward.gateway.Gateway;
 import io.homeward.gateway.admission.SharedWriteLoad;
 import io.homeward.gateway.common.GatewayContext;
@@ -33,6 +34,7 @@ import io.homeward.shard.leader.catalog.LeaderEnvironment;
 import io.homeward.shard.leader.changes.EventDispatcher;
 import io.homeward.shard.leader.read.FirstBytesReader;
 import io.homeward.shard.leader.read.ReadLoops;
+import io.homeward.shard.leader.standby.StandbySink;
 import io.homeward.shard.leader.thread.ForwardingRpcClient;
 import io.homeward.shard.leader.thread.ShardThreads;
 import io.homeward.storage.disk.Disk;
@@ -47,6 +49,7 @@ import java.util.function.Supplier;
 final class NodeRoles {
   private final SharedWriteLoad sharedWriteLoad = new SharedWriteLoad();
   private final SharedLinkState linkState = new SharedLinkState();
+  private final SharedWindow.Registry standbyWindows = StandbySink.createWindows();
   private final MemoryBudgets memory;
   private final NodeConfig config;
   private final NodeServices services;
@@ -184,7 +187,8 @@ final class NodeRoles {
             NodeRuntime.createRandom(),
             config.extents(),
             services.meters()),
-        events);
+        events,
+        standbyWindows);
   }
 
   private Gateway createGateway(NodeLoop loop, BucketClient buckets, ContentKeys keys) {

@@ -255,6 +255,7 @@ public final class NodeRuntime implements AutoCloseable {
         shutdown.add("RPC", new RpcNode(rpcOptions, peers, authorizer, eventLoops, meters));
     rpc.setHistoryGuard(new HistoryGuard(mapCopy::getHistoryId, ClusterMethods.OPEN_METHOD_IDS));
     rpc.enableDetours(config.links(), () -> mapCopy.getFeatureVersion() >= FeatureVersion.V4);
+    rpc.enableRequestTimeouts(() -> mapCopy.getFeatureVersion() >= FeatureVersion.V5);
     if (config.hasRole(NodeRole.INDEX)) {
       rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop);
       rpc.setServingLoop(TrafficClass.LOOKUP, indexLoop);

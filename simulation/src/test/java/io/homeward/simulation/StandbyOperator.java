@@ -97,7 +97,20 @@ record StandbyOperator(SimulatedCluster cluster, String bucketName) {
   }
 
   void waitForCatchUp() {
-    cluster.waitUntil("the standby to catch up", () -> cluster.await(hasCaughtUp()));
+    cluster.waitUntil("the standby to catch up", this::awaitInspection);
+  }
+
+  /** Returns {@link #hasCaughtUp}, or false if the process that inspects crashes meanwhile. */
+  private boolean awaitInspection() {
+    SimulatedNode.NodeProcess process = getProcess();
+    CompletableFuture<Boolean> inspection = hasCaughtUp();
+    cluster.timeline.runUntil(
+        () ->
+            cluster.violations.throwIfAny()
+                || inspection.isDone()
+                || !cluster.listProcesses().contains(process),
+        Duration.ofMinutes(2));
+    return inspection.getNow(false);
   }
 
   /** Waits for the standby, and checks its rows and bytes. */

@@ -34,7 +34,9 @@ public record PathDelays(IndexClient index, UploadService uploads)
         uploads.getAppendDelayNanos(homeRegion)
             + index.getQueueDelayNanos(homeRegion, IndexQueue.WRITES);
     return switch (kind) {
-      case WRITE, BULK_WRITE -> writeNanos;
+      case WRITE -> writeNanos;
+      case BULK_WRITE ->
+          Math.max(writeNanos, index.getQueueDelayNanos(homeRegion, IndexQueue.LARGE_WRITES));
       case READ -> Math.max(writeNanos, index.getQueueDelayNanos(homeRegion, IndexQueue.LOOKUPS));
       case LISTING ->
           Math.max(writeNanos, index.getQueueDelayNanos(homeRegion, IndexQueue.LISTINGS));

@@ -1,13 +1,33 @@
 package io.homeward.gateway.common;
 
+import io.homeward.common.DirectMemoryLimit;
 import io.homeward.common.load.LinkQueues;
+import io.homeward.common.load.SharedWindow;
+import java.time.Duration;
 
 /** The use of the links to other regions, shared by a node's gateways. Thread-safe. */
 public record SharedLinkState(
-    LinkQueues relayQueues, LinkRequests uploads, LinkRequests downloads) {
+    LinkQueues relayQueues,
+    LinkRequests uploads,
+    LinkRequests downloads,
+    SharedWindow.Registry standbyWindows) {
   private static final long INITIAL_RELAY_WINDOW_BYTES = 8 << 20;
 
   public SharedLinkState() {
-    this(new LinkQueues(INITIAL_RELAY_WINDOW_BYTES), new LinkRequests(), new LinkRequests());
+    this(
+        new LinkQueues(INITIAL_RELAY_WINDOW_BYTES),
+        new LinkRequests(),
+        new LinkRequests(),
+        createStandbyWindows());
+  }
+
+  /** The copies of standbys leave at least half of the node's read-ahead to its clients. */
+  private static SharedWindow.Registry createStandbyWindows() {
+    return new SharedWindow.Registry(
+        new SharedWindow.Limits(
+            /* minBytes= */ 1 << 20,
+            /* initialBytes= */ 2 << 20,
+            /* maxBytes= */ DirectMemoryLimit.READ_AHEAD.getBytes() / 2,
+            /* targetLatency= */ Duration.ofSeconds(2)));
   }
 }

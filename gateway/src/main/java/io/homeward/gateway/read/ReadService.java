@@ -207,7 +207,8 @@ public final class ReadService {
               .lookUpVersion(access, bucket, versionName, request)
               .whenComplete(
                   (response, failure) -> {
-                    if (failure == null && response.payload().isReadable()) {
+                    // A hedge may have overtaken the reply with the bytes.
+                    if (isWholeInlined || firstByteCount > 0) {
                       admission.recordLatency(bucket.homeRegion(), startNanos);
                     }
                     if (isFetcher) {

@@ -1,8 +1,10 @@
 package io.homeward.gateway.standby;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
+import io.homeward.common.load.SharedWindow;
 import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.index.AwaitedPage;
@@ -13,40 +15,41 @@ import io.homeward.protocol.storage.Fragment;
 import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.shard.client.IndexClient;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Copies the awaited bytes of one standby shard, oldest first. It passes a row that fails, and
- * returns to it once it has reached the end of the queue.
+ * returns to it once it has reached the end of the queue. All copiers of a node share one window
+ * for each region from which they read.
  */
 final class ShardCopier implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCopier.class);
 
-  private static final int PAGE_ROW_COUNT = 2048;
-  private static final int MAX_RUNNING_COUNT = 2048;
-  private static final long MIN_WINDOW_BYTES = 16 << 20;
+  private static final int MIN_PAGE_ROW_COUNT = 32;
+  private static final int MAX_PAGE_ROW_COUNT = 2048;
 
-  /**
-   * The window is what was copied in this long, so no read times out behind the others on a slow
-   * link.
-   */
-  private static final Duration WINDOW_PERIOD = Duration.ofSeconds(1);
+  /** The rows in one page of each of a node's copiers. */
+  private static final int NODE_PAGE_ROW_COUNT = 16_384;
+
+  /** What a shorter transfer counts as, which limits the number of running ones. */
+  private static final long MIN_TRANSFER_WEIGHT = 16 << 10;
 
   /** What a longer transfer counts as. Its stream and its upload have their own windows. */
   private static final long MAX_TRANSFER_WEIGHT = 8 << 20;
 
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** The least time between two polls of a node's copiers, on average. */
+  private static final Duration NODE_POLL_INTERVAL = Duration.ofMillis(5);
 
   /** A failed transfer keeps its share of the window for this long, which limits the retries. */
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
@@ -61,18 +64,15 @@ final class ShardCopier implements Cancellable {
   private final AwaitedTransfer transfer;
   private final Bucket standby;
   private final int shardId;
-  private final LongSupplier maxWindowBytes;
-  private final Deque<Task> waitingTasks = new ArrayDeque<>();
+  private final SharedWindow.Registry windows;
+  private final IntSupplier nodeCopierCount;
 
   /** Of the waiting and the running tasks. */
   private final Set<Long> activeNumbers = new HashSet<>();
 
   private long lastNumber;
   private long nextRescanNanos;
-  private long runningBytes;
-  private long windowBytes = MIN_WINDOW_BYTES;
-  private long periodStartNanos;
-  private long periodBytes;
+  private int waitingTaskCount;
   private boolean isReading;
   private boolean isCancelled;
 
@@ -83,8 +83,10 @@ final class ShardCopier implements Cancellable {
       AwaitedTransfer transfer,
       Bucket standby,
       int shardId,
-      LongSupplier maxWindowBytes) {
-    this.maxWindowBytes = maxWindowBytes;
+      SharedWindow.Registry windows,
+      IntSupplier nodeCopierCount) {
+    this.windows = windows;
+    this.nodeCopierCount = nodeCopierCount;
     this.scheduler = scheduler;
     this.index = index;
     this.catalog = catalog;
@@ -92,7 +94,6 @@ final class ShardCopier implements Cancellable {
     this.standby = standby;
     this.shardId = shardId;
     nextRescanNanos = scheduler.getNanoTime();
-    periodStartNanos = nextRescanNanos;
   }
 
   static ShardCopier start(
@@ -102,10 +103,12 @@ final class ShardCopier implements Cancellable {
       AwaitedTransfer transfer,
       Bucket standby,
       int shardId,
-      LongSupplier maxWindowBytes) {
+      SharedWindow.Registry windows,
+      IntSupplier nodeCopierCount) {
     var copier =
-        new ShardCopier(scheduler, index, catalog, transfer, standby, shardId, maxWindowBytes);
-    copier.startWork();
+        new ShardCopier(
+            scheduler, index, catalog, transfer, standby, shardId, windows, nodeCopierCount);
+    copier.readIfNeeded();
     return copier;
   }
 
@@ -115,29 +118,31 @@ final class ShardCopier implements Cancellable {
     isCancelled = true;
   }
 
-  private void startWork() {
-    if (isCancelled) {
-      return;
-    }
-    while (!waitingTasks.isEmpty()
-        && runningBytes < windowBytes
-        && activeNumbers.size() - waitingTasks.size() < MAX_RUNNING_COUNT) {
-      startTask(waitingTasks.remove());
-    }
-    if (!isReading && waitingTasks.size() < PAGE_ROW_COUNT) {
+  private void readIfNeeded() {
+    if (!isCancelled && !isReading && waitingTaskCount < getPageRowCount()) {
       isReading = true;
       readPage()
           .whenComplete(
               (hasMore, failure) ->
                   scheduler.schedule(
-                      failure != null ? FAILURE_DELAY : hasMore ? Duration.ZERO : POLL_INTERVAL,
+                      failure != null ? FAILURE_DELAY : hasMore ? Duration.ZERO : getPollInterval(),
                       this::finishRead));
     }
   }
 
   private void finishRead() {
     isReading = false;
-    startWork();
+    readIfNeeded();
+  }
+
+  private int getPageRowCount() {
+    return Math.clamp(
+        NODE_PAGE_ROW_COUNT / nodeCopierCount.getAsInt(), MIN_PAGE_ROW_COUNT, MAX_PAGE_ROW_COUNT);
+  }
+
+  private Duration getPollInterval() {
+    return Comparators.max(
+        MIN_POLL_INTERVAL, NODE_POLL_INTERVAL.multipliedBy(nodeCopierCount.getAsInt()));
   }
 
   /** Returns whether more rows follow. */
@@ -145,7 +150,9 @@ final class ShardCopier implements Cancellable {
     // The page may still have the rows whose transfer ends meanwhile.
     Set<Long> skippedNumbers = Set.copyOf(activeNumbers);
     var request =
-        AwaitedPageRequest.newBuilder().setAfterNumber(lastNumber).setMaxRowCount(PAGE_ROW_COUNT);
+        AwaitedPageRequest.newBuilder()
+            .setAfterNumber(lastNumber)
+            .setMaxRowCount(getPageRowCount());
     return index
         .readAwaitedPage(shardId, standby.getId(), request.build())
         .thenCompose(
@@ -192,22 +199,37 @@ final class ShardCopier implements Cancellable {
                           Comparator.comparingLong(Fragment::getExtentId)
                               .thenComparingLong(Fragment::getOffset)))
                   .forEach(
-                      row -> {
-                        activeNumbers.add(row.getNumber());
-                        waitingTasks.add(
-                            new Task(
-                                row,
-                                streamExtentIds(row).distinct().map(locationsById::get).toList()));
-                      });
+                      row ->
+                          addTask(
+                              new Task(
+                                  row,
+                                  streamExtentIds(row)
+                                      .distinct()
+                                      .map(locationsById::get)
+                                      .toList())));
             });
   }
 
-  private void startTask(Task task) {
+  private void addTask(Task task) {
+    long byteCount = FragmentCursor.sumLengths(task.row().getFragmentsList());
+    activeNumbers.add(task.row().getNumber());
+    waitingTaskCount++;
+    windows
+        .getWindow(task.locations().getFirst().getRegion())
+        .acquirePermit(
+            this, Math.clamp(byteCount, MIN_TRANSFER_WEIGHT, MAX_TRANSFER_WEIGHT), scheduler)
+        .thenAccept(permit -> startTask(task, byteCount, permit));
+  }
+
+  private void startTask(Task task, long byteCount, SharedWindow.Permit permit) {
+    waitingTaskCount--;
+    if (isCancelled) {
+      permit.release();
+      return;
+    }
     AwaitedRow row = task.row();
-    long weight = Math.min(FragmentCursor.sumLengths(row.getFragmentsList()), MAX_TRANSFER_WEIGHT);
-    runningBytes += weight;
-    transfer
-        .copyBytes(standby, row, task.locations())
+    CompletableFuture.completedFuture(row)
+        .thenCompose(_ -> transfer.copyBytes(standby, row, task.locations()))
         .whenComplete(
             (_, failure) -> {
               boolean hasFailed = failure != null && !AwaitedTransfer.isObsolete(failure);
@@ -221,23 +243,15 @@ final class ShardCopier implements Cancellable {
               scheduler.schedule(
                   hasFailed ? FAILURE_DELAY : Duration.ZERO,
                   () -> {
-                    runningBytes -= weight;
-                    resizeWindow(failure == null ? weight : 0);
+                    if (failure == null) {
+                      permit.releaseAfterSuccess(byteCount);
+                    } else {
+                      permit.release();
+                    }
                     activeNumbers.remove(row.getNumber());
-                    startWork();
                   });
             });
-  }
-
-  private void resizeWindow(long copiedBytes) {
-    periodBytes += copiedBytes;
-    long elapsedNanos = scheduler.getNanoTime() - periodStartNanos;
-    if (elapsedNanos >= WINDOW_PERIOD.toNanos()) {
-      long rateBytes = (long) ((double) periodBytes * WINDOW_PERIOD.toNanos() / elapsedNanos);
-      windowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(rateBytes, maxWindowBytes.getAsLong()));
-      periodStartNanos += elapsedNanos;
-      periodBytes = 0;
-    }
+    readIfNeeded();
   }
 
   private static Stream<Long> streamExtentIds(AwaitedRow row) {

@@ -2,7 +2,6 @@ package io.homeward.gateway.standby;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.Standbys;
-import io.homeward.common.DirectMemoryLimit;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.placement.RegionSelector;
 import io.homeward.gateway.read.SourceReader;
@@ -66,18 +65,14 @@ public final class StandbyCopiers {
                   transfer,
                   assignment.standby(),
                   assignment.shardId(),
-                  this::getMaxWindowBytes));
+                  context.linkState().standbyWindows(),
+                  () -> nodeCopierCount));
     }
   }
 
   public void stopCopiers() {
     copiers.values().forEach(ShardCopier::cancel);
     copiers.clear();
-  }
-
-  /** Leaves at least half of the node's read-ahead to its clients. */
-  private long getMaxWindowBytes() {
-    return DirectMemoryLimit.READ_AHEAD.getBytes() / 2 / nodeCopierCount;
   }
 
   /** The result is equal before and after a promotion, and no write to it follows a failover. */

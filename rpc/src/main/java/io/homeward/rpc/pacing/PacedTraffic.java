@@ -7,10 +7,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's reads, or its copies, on one link. Each thread writes for its own connections when
  * their turn comes, so a stalled thread delays no other, and collects no permits for a burst.
+ *
+ * <p>Connections take turns in rotation. But many urgent frames that share a slow link would all
+ * time out, so once one has waited, the later ones of all threads yield to it.
  */
 final class PacedTraffic {
   /** A write takes this long at the node's rate. A small packet may have to wait for it. */
@@ -24,6 +28,15 @@ final class PacedTraffic {
 
   /** The rate may change while a thread waits. */
   private static final double MAX_WAIT_SECONDS = 0.004;
+
+  /** Later urgent frames yield to one that has waited this long. */
+  private static final long MIN_PRIORITY_WAIT_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** No frame yields to a thread that has not looked at its streams for this long. */
+  private static final long MAX_PRIORITY_AGE_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** When the oldest urgent frame of a thread was queued, as that thread last observed it. */
+  private record Priority(long queuedNanos, long observedNanos) {}
 
   private final TokenBucket bucket;
   private final Runnable onDemand;
@@ -84,6 +97,11 @@ final class PacedTraffic {
     private final Scheduler thread;
     private final Set<PacedStream> streams = new LinkedHashSet<>();
     private volatile long unreservedBytes;
+    private volatile @Nullable Priority priority;
+
+    /** Urgent frames that have waited less than this yield to another. */
+    private long minUrgentWaitNanos;
+
     private int reservedBytes;
     private long position;
     private boolean isRunning;
@@ -104,19 +122,56 @@ final class PacedTraffic {
     private void sendDueBytes() {
       // One clock reading bounds the pass, so a high rate cannot occupy the thread.
       long nowNanos = thread.getNanoTime();
+      updatePriority(nowNanos);
       while (reservedBytes > 0 || reserveNextWrite(nowNanos)) {
         double waitSeconds = Math.min(bucket.getWaitSeconds(position, nowNanos), MAX_WAIT_SECONDS);
         if (waitSeconds > 0) {
-          thread.schedule(Duration.ofNanos(1 + (long) (waitSeconds * 1e9)), this::sendDueBytes);
+          scheduleNextPass(waitSeconds);
           return;
         }
-        writeReservedBytes();
+        writeReservedBytes(nowNanos);
+        updatePriority(nowNanos);
       }
-      isRunning = false;
+      isRunning = !streams.isEmpty();
+      if (isRunning) {
+        scheduleNextPass(MAX_WAIT_SECONDS);
+      }
+    }
+
+    private void scheduleNextPass(double waitSeconds) {
+      thread.schedule(Duration.ofNanos(1 + (long) (waitSeconds * 1e9)), this::sendDueBytes);
+    }
+
+    private void updatePriority(long nowNanos) {
+      long waitNanos = 0;
+      for (PacedStream stream : streams) {
+        if (stream.getSendableBytes() > 0) {
+          waitNanos = Math.max(waitNanos, stream.getUrgentWaitNanos(nowNanos));
+        }
+      }
+      priority =
+          waitNanos < MIN_PRIORITY_WAIT_NANOS ? null : new Priority(nowNanos - waitNanos, nowNanos);
+      minUrgentWaitNanos = 0;
+      for (ThreadQueue queue : queues.values()) {
+        Priority each = queue.priority;
+        if (each != null && nowNanos - each.observedNanos() < MAX_PRIORITY_AGE_NANOS) {
+          minUrgentWaitNanos = Math.max(minUrgentWaitNanos, nowNanos - each.queuedNanos());
+        }
+      }
+    }
+
+    /** Returns 0 for a stream that yields. */
+    private long getEligibleBytes(PacedStream stream, long nowNanos) {
+      long waitNanos = stream.getUrgentWaitNanos(nowNanos);
+      return waitNanos > 0 && waitNanos < minUrgentWaitNanos ? 0 : stream.getSendableBytes();
     }
 
     private boolean reserveNextWrite(long nowNanos) {
-      reservedBytes = (int) Math.min(countUnreservedBytes(), writeBytes);
+      long eligibleBytes = 0;
+      for (PacedStream stream : streams) {
+        eligibleBytes += getEligibleBytes(stream, nowNanos);
+      }
+      reservedBytes = (int) Math.min(eligibleBytes, writeBytes);
       countUnreservedBytes();
       if (reservedBytes > 0) {
         position = bucket.reserve(reservedBytes, nowNanos);
@@ -124,15 +179,20 @@ final class PacedTraffic {
       return reservedBytes > 0;
     }
 
-    private void writeReservedBytes() {
-      while (reservedBytes > 0 && !streams.isEmpty()) {
+    private void writeReservedBytes(long nowNanos) {
+      int yieldingCount = 0;
+      while (reservedBytes > 0 && yieldingCount < streams.size()) {
         PacedStream stream = streams.iterator().next();
         streams.remove(stream);
-        int sizeBytes = (int) Math.min(reservedBytes, stream.getSendableBytes());
+        if (stream.getSendableBytes() == 0) {
+          continue;
+        }
+        streams.add(stream);
+        int sizeBytes = (int) Math.min(reservedBytes, getEligibleBytes(stream, nowNanos));
+        yieldingCount = sizeBytes == 0 ? yieldingCount + 1 : 0;
         if (sizeBytes > 0) {
           reservedBytes -= sizeBytes;
           sentBytes.addAndGet(sizeBytes);
-          streams.add(stream);
           stream.send(sizeBytes);
         }
       }

@@ -57,7 +57,8 @@ final class DatagramBypass {
       Frame.Type type,
       int methodId,
       long callId,
-      Envelope<? extends MessageLite> content) {
+      Envelope<? extends MessageLite> content,
+      long deadlineNanos) {
     content.payload().release();
     Envelope<? extends MessageLite> message = Envelope.of(content.message());
     ByteBuf encoded = Frame.encodePrefix(channel.alloc(), type, methodId, callId, message);
@@ -67,7 +68,7 @@ final class DatagramBypass {
         new Message(
             connectionId,
             frame,
-            () -> execute(() -> writer.write(type, methodId, callId, message))));
+            () -> execute(() -> writer.write(type, methodId, callId, message, deadlineNanos))));
   }
 
   /** Runs {@code task} on the TCP connection's event loop, unless that has stopped. */

@@ -15,9 +15,20 @@ import java.io.UncheckedIOException;
 /**
  * One unit on a connection: {@code type:1 method_id:2 call_id:8 message_size:4 payload_size:4}, in
  * big-endian order, then the message and the payload. The receiver owns {@code payload}.
+ *
+ * <p>Since feature version 5, the first two bytes of a request's {@code call_id} hold the call's
+ * remaining timeout in units of 16 ms, or 0 if it has none. A response repeats only the other six.
  */
 record Frame(Type type, int methodId, long callId, byte[] message, ByteBuf payload) {
   static final int HEADER_SIZE = 19;
+  static final long NO_DEADLINE = Long.MIN_VALUE;
+
+  /** The method id of an error that replaces a response, since feature version 5. */
+  static final int RESPONSE_DROPPED_CODE = 0xffff;
+
+  private static final int CALL_ID_BITS = 48;
+  private static final long TIMEOUT_UNIT_NANOS = 16_000_000;
+  private static final long MAX_TIMEOUT_UNITS = 0xffff;
   private static final int MESSAGE_SIZE_OFFSET = 11;
   private static final int PAYLOAD_SIZE_OFFSET = 15;
   private static final Type[] TYPES = Type.values();
@@ -30,6 +41,22 @@ record Frame(Type type, int methodId, long callId, byte[] message, ByteBuf paylo
     ERROR,
     PING,
     PONG
+  }
+
+  /** Returns {@code callId} with {@code timeoutNanos}, rounded up, unless that is too long. */
+  static long addTimeout(long callId, long timeoutNanos) {
+    long unitCount = Math.max(0, timeoutNanos) / TIMEOUT_UNIT_NANOS + 1;
+    return unitCount > MAX_TIMEOUT_UNITS ? callId : callId | (unitCount << CALL_ID_BITS);
+  }
+
+  static long removeTimeout(long callId) {
+    return callId & ((1L << CALL_ID_BITS) - 1);
+  }
+
+  /** Returns when the call of this request, which has just arrived, will have timed out. */
+  long computeDeadlineNanos() {
+    long unitCount = callId >>> CALL_ID_BITS;
+    return unitCount == 0 ? NO_DEADLINE : System.nanoTime() + unitCount * TIMEOUT_UNIT_NANOS;
   }
 
   /** Encodes everything that precedes the payload. */

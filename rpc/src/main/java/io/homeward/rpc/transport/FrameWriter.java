@@ -9,19 +9,31 @@ import io.homeward.rpc.pacing.SendBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
-import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one connection's frames, with one flush per pass of its event loop. Small frames share a
- * buffer and its TLS records, and large payloads are encrypted without a copy. On a paced
- * connection it holds bytes back until the pacer gives it a turn. Used only on that event loop.
+ * buffer and its TLS records, and large payloads are encrypted without a copy. Frames wait in a
+ * {@link SendQueue} for the pacer's turn, or while the socket is full. Used only on that event
+ * loop.
  */
 final class FrameWriter implements PacedStream {
   private static final long STALL_CHECK_INTERVAL_MILLIS = 20;
   private static final long MAX_BUFFERED_BYTES = 256L << 20;
+
+  /** The channel cannot drop a frame, so it gets no more while it has this many bytes. */
+  private static final int MAX_CHANNEL_BYTES = 1 << 20;
+
+  private static final long QUEUE_CHECK_INTERVAL_MILLIS = 100;
+
+  /**
+   * By then the other end has closed a paced connection that delivers nothing, but a partition may
+   * hide that for minutes.
+   */
+  private static final int MAX_BLOCKED_CHECK_COUNT = 300;
 
   /** Copying a frame of up to this size costs less than a write and a record for its prefix. */
   private static final int MAX_COPIED_FRAME_BYTES = 64 << 10;
@@ -35,23 +47,38 @@ final class FrameWriter implements PacedStream {
   private final Channel channel;
   private final @Nullable SendBudget budget;
   private final Supplier<TcpMonitor.State> tcpState;
-  private final ArrayDeque<ByteBuf> heldBuffers = new ArrayDeque<>();
+  private final LongSupplier nanoClock;
+  private final SendQueue queue;
   private final Runnable flushTask = this::flush;
   private Runnable sendListener = () -> {};
+  private SendQueue.DropListener dropListener = (_, _, _) -> {};
   private @Nullable ByteBuf batch;
-  private long heldBytes;
+  private int blockedCheckCount;
   private boolean isStalled;
   private boolean isFlushScheduled;
+  private boolean isQueueCheckScheduled;
 
   /** {@code budget} is null for a connection that is not paced. */
-  FrameWriter(Channel channel, @Nullable SendBudget budget) {
-    this(channel, budget, new TcpMonitor(channel)::readState);
+  FrameWriter(Channel channel, @Nullable SendBudget budget, SendQueueBudget.Account account) {
+    this(channel, budget, account, new TcpMonitor(channel)::readState, System::nanoTime);
   }
 
-  FrameWriter(Channel channel, @Nullable SendBudget budget, Supplier<TcpMonitor.State> tcpState) {
+  FrameWriter(
+      Channel channel,
+      @Nullable SendBudget budget,
+      SendQueueBudget.Account account,
+      Supplier<TcpMonitor.State> tcpState,
+      LongSupplier nanoClock) {
     this.channel = channel;
     this.budget = budget;
     this.tcpState = tcpState;
+    this.nanoClock = nanoClock;
+    queue =
+        new SendQueue(
+            account,
+            /* isPaced= */ budget != null,
+            (type, callId, hasTimedOut) ->
+                channel.eventLoop().execute(() -> dropListener.onDrop(type, callId, hasTimedOut)));
     // This class joins small writes, so a handler need not copy and cut them into records.
     Channels.listHandlers(channel, SslHandler.class).forEach(tls -> tls.setWrapDataSize(0));
     channel.closeFuture().addListener(_ -> discardHeldBuffers());
@@ -59,15 +86,26 @@ final class FrameWriter implements PacedStream {
 
   /** Returns whether the other end has stopped reading for so long that no frame may be added. */
   boolean isFull() {
-    return heldBytes + channel.bytesBeforeWritable() > MAX_BUFFERED_BYTES && channel.isActive();
+    return getHeldBytes() + channel.bytesBeforeWritable() > MAX_BUFFERED_BYTES
+        && channel.isActive();
   }
 
   void writeSignal(Frame.Type type) {
     write(type, 0, 0, Envelope.of(Empty.getDefaultInstance()));
   }
 
-  /** Takes ownership of the payload. */
+  /** Writes a frame that has no deadline. */
   void write(Frame.Type type, int methodId, long callId, Envelope<? extends MessageLite> content) {
+    write(type, methodId, callId, content, Frame.NO_DEADLINE);
+  }
+
+  /** Takes ownership of the payload. The frame's call times out at {@code deadlineNanos}. */
+  void write(
+      Frame.Type type,
+      int methodId,
+      long callId,
+      Envelope<? extends MessageLite> content,
+      long deadlineNanos) {
     if (!channel.isOpen()) {
       content.payload().release();
       return;
@@ -88,9 +126,10 @@ final class FrameWriter implements PacedStream {
       scheduleFlush();
       return;
     }
-    heldBuffers.add(Frame.encodePrefix(channel.alloc(), type, methodId, callId, content));
-    heldBuffers.add(payload);
-    heldBytes += size;
+    ByteBuf prefix = Frame.encodePrefix(channel.alloc(), type, methodId, callId, content);
+    queue.addFrame(
+        type, Frame.removeTimeout(callId), prefix, payload, deadlineNanos, nanoClock.getAsLong());
+    scheduleQueueCheck();
     requestTurns();
   }
 
@@ -98,22 +137,28 @@ final class FrameWriter implements PacedStream {
   void writeBytes(ByteBuf bytes) {
     if (!channel.isOpen()) {
       bytes.release();
-    } else if (trySendNow(bytes.readableBytes())) {
+    } else if (getHeldBytes() == 0 && trySendNow(bytes.readableBytes())) {
       writeBuffer(bytes);
       scheduleFlush();
     } else {
-      heldBuffers.add(bytes);
-      heldBytes += bytes.readableBytes();
+      queue.addBytes(bytes);
       requestTurns();
     }
   }
 
   private boolean trySendNow(int sizeBytes) {
-    return budget == null || (heldBytes == 0 && budget.trySendNow(sizeBytes));
+    return queue.allowsBypass(sizeBytes)
+        && channel.bytesBeforeWritable() < MAX_CHANNEL_BYTES
+        && (budget == null || budget.trySendNow(sizeBytes));
   }
 
   long getHeldBytes() {
-    return heldBytes;
+    return queue.getHeldBytes();
+  }
+
+  /** Tells {@code listener} of each dropped frame, in a later task. */
+  void setDropListener(SendQueue.DropListener listener) {
+    dropListener = listener;
   }
 
   /** Runs {@code listener} after each turn. */
@@ -121,34 +166,32 @@ final class FrameWriter implements PacedStream {
     sendListener = listener;
   }
 
-  /** Asks the pacer for turns. Call it when the socket accepts bytes again. */
+  /** Arranges for the queue to be sent. Call it when the socket accepts bytes again. */
   void requestTurns() {
-    if (budget != null && getSendableBytes() > 0) {
+    if (getSendableBytes() == 0) {
+      return;
+    }
+    if (budget == null) {
+      scheduleFlush();
+    } else {
       budget.offer(this);
     }
   }
 
   @Override
   public long getSendableBytes() {
-    return channel.isWritable() && !isStalled ? heldBytes : 0;
+    return channel.isWritable() && !isStalled ? getHeldBytes() : 0;
+  }
+
+  @Override
+  public long getUrgentWaitNanos(long nowNanos) {
+    return queue.getUrgentWaitNanos(nowNanos);
   }
 
   @Override
   public void send(int sizeBytes) {
-    heldBytes -= sizeBytes;
-    int remainingBytes = sizeBytes;
-    while (!heldBuffers.isEmpty() && heldBuffers.element().readableBytes() <= remainingBytes) {
-      remainingBytes -= heldBuffers.element().readableBytes();
-      writeBuffer(heldBuffers.remove());
-    }
-    if (remainingBytes > 0) {
-      // Slices leave the indexes of the caller's buffer as they are.
-      ByteBuf head = heldBuffers.remove();
-      int start = head.readerIndex();
-      heldBuffers.addFirst(
-          head.slice(start + remainingBytes, head.readableBytes() - remainingBytes));
-      writeBuffer(head.retainedSlice(start, remainingBytes));
-    }
+    blockedCheckCount = 0;
+    queue.takeBytes(sizeBytes, nanoClock.getAsLong(), this::writeBuffer);
     channel.flush();
     checkTcpState();
     sendListener.run();
@@ -172,6 +215,27 @@ final class FrameWriter implements PacedStream {
   private void recheckStall() {
     checkTcpState();
     requestTurns();
+  }
+
+  private void scheduleQueueCheck() {
+    if (!isQueueCheckScheduled && getHeldBytes() > 0) {
+      isQueueCheckScheduled = true;
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(this::checkQueue, QUEUE_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void checkQueue() {
+    isQueueCheckScheduled = false;
+    queue.dropLateFrames(nanoClock.getAsLong());
+    boolean isBlocked = budget != null && getHeldBytes() > 0 && getSendableBytes() == 0;
+    blockedCheckCount = isBlocked ? blockedCheckCount + 1 : 0;
+    if (blockedCheckCount > MAX_BLOCKED_CHECK_COUNT) {
+      channel.close();
+    }
+    scheduleQueueCheck();
   }
 
   /** Returns the buffer of small frames, with room for {@code size} more bytes. */
@@ -212,8 +276,16 @@ final class FrameWriter implements PacedStream {
 
   private void flush() {
     isFlushScheduled = false;
+    boolean sendsQueue = budget == null && getSendableBytes() > 0;
+    if (sendsQueue) {
+      queue.takeBytes(MAX_CHANNEL_BYTES, nanoClock.getAsLong(), this::writeBuffer);
+    }
     sendBatch();
     channel.flush();
+    if (sendsQueue) {
+      requestTurns();
+      sendListener.run();
+    }
   }
 
   private void discardHeldBuffers() {
@@ -221,8 +293,6 @@ final class FrameWriter implements PacedStream {
       batch.release();
       batch = null;
     }
-    heldBuffers.forEach(ByteBuf::release);
-    heldBuffers.clear();
-    heldBytes = 0;
+    queue.discardFrames();
   }
 }

@@ -58,8 +58,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
       return new Response(Frame.Type.ERROR, code, Envelope.of(StringValue.of(message)));
     }
 
-    void writeTo(FrameWriter output, long callId) {
-      output.write(type, code, callId, content);
+    void writeTo(FrameWriter output, long callId, long deadlineNanos) {
+      output.write(type, code, callId, content, deadlineNanos);
     }
   }
 
@@ -86,7 +86,12 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     }
     frame.payload().release();
     if (writer != null && frame.type() == Frame.Type.PING) {
-      writer.writeSignal(Frame.Type.PONG);
+      if (frame.callId() == 0) {
+        writer.writeSignal(Frame.Type.PONG);
+      } else {
+        // It stands for a request that the caller has dropped.
+        var _ = receivedCallIds.add(frame.callId());
+      }
     } else if (writer == null && frame.type() == Frame.Type.HELLO) {
       acceptHello(context, frame.parse(Hello.parser()).message());
     } else if (frame.type() == Frame.Type.HELLO) {
@@ -123,10 +128,20 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
             hello.getSourceRegion(),
             new NetworkPath(hello.getForwarderNodeId(), hello.getTransitRegion()),
             TrafficClass.valueOf(hello.getTrafficClass()));
+    writer.setDropListener(this::handleDroppedFrame);
     openBypass(context, hello.getConnectionId());
     if (hello.getRequestsPadding()) {
       ByteBuf padding = context.alloc().directBuffer(PADDING_BYTES).writeZero(PADDING_BYTES);
       writer.write(Frame.Type.PONG, 0, 0, new Envelope<>(Empty.getDefaultInstance(), padding));
+    }
+  }
+
+  private void handleDroppedFrame(Frame.Type type, long callId, boolean hasTimedOut) {
+    if (type == Frame.Type.RESPONSE && !hasTimedOut) {
+      Response.createError(
+              node.sendsTimeouts() ? Frame.RESPONSE_DROPPED_CODE : 0,
+              "The response was dropped, because the send queue is too long")
+          .writeTo(Objects.requireNonNull(writer), callId, Frame.NO_DEADLINE);
     }
   }
 
@@ -173,18 +188,19 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
       request.payload().release();
       throw createOverflowException();
     }
-    if (bypass != null && !receivedCallIds.add(request.callId())) {
+    long callId = Frame.removeTimeout(request.callId());
+    if (bypass != null && !receivedCallIds.add(callId)) {
       request.payload().release();
       return;
     }
-    long callId = request.callId();
+    long deadlineNanos = request.computeDeadlineNanos();
     serveRequest(
         request,
         response -> {
           if (context.executor().inEventLoop()) {
-            response.writeTo(output, callId);
+            response.writeTo(output, callId, deadlineNanos);
           } else {
-            context.executor().execute(() -> response.writeTo(output, callId));
+            context.executor().execute(() -> response.writeTo(output, callId, deadlineNanos));
           }
         });
   }
@@ -195,17 +211,24 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     if (request.type() != Frame.Type.REQUEST) {
       throw new CorruptedFrameException("Unexpected frame type=" + request.type());
     }
-    long callId = request.callId();
+    long callId = Frame.removeTimeout(request.callId());
     if (!receivedCallIds.add(callId)) {
       return;
     }
     FrameWriter output = Objects.requireNonNull(writer);
+    long deadlineNanos = request.computeDeadlineNanos();
     serveRequest(
         request,
         response -> {
           if (DatagramBypass.fitsDatagram(response.content())) {
             receiver.sendFrame(
-                session, output, response.type(), response.code(), callId, response.content());
+                session,
+                output,
+                response.type(),
+                response.code(),
+                callId,
+                response.content(),
+                deadlineNanos);
             return;
           }
           context
@@ -215,7 +238,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
                     if (output.isFull()) {
                       exceptionCaught(context, createOverflowException());
                     }
-                    response.writeTo(output, callId);
+                    response.writeTo(output, callId, deadlineNanos);
                   });
         });
   }

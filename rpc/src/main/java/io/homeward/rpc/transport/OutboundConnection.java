@@ -1,5 +1,6 @@
 package io.homeward.rpc.transport;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.StringValue;
 import io.homeward.common.Channels;
@@ -268,6 +269,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
       FrameWriter output =
           node.createWriter(context.channel(), peer.nodeId(), peer.region(), path, trafficClass);
       writer = output;
+      output.setDropListener(this::handleDroppedFrame);
       sendHello(output);
       List.copyOf(calls.values()).forEach(call -> sendRequest(output, call));
     }
@@ -333,13 +335,36 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     call.sentNanos = System.nanoTime();
     Envelope<? extends MessageLite> request = call.takeRequest();
     int methodId = call.method.id();
+    // A copy's timeout is extended while its connection receives bytes.
+    long callId =
+        trafficClass != TrafficClass.BULK && node.sendsTimeouts()
+            ? Frame.addTimeout(call.connectionCallId, call.deadlineNanos - call.sentNanos)
+            : call.connectionCallId;
     QuicSession session = call.isRedundant ? node.getQuic().findSession(peer.nodeId()) : null;
     if (session != null && bypass != null && DatagramBypass.fitsDatagram(request)) {
       hasSentDatagrams = true;
+      call.wasSentInDatagram = true;
       bypass.sendFrame(
-          session, output, Frame.Type.REQUEST, methodId, call.connectionCallId, request);
+          session, output, Frame.Type.REQUEST, methodId, callId, request, call.deadlineNanos);
     } else {
-      output.write(Frame.Type.REQUEST, methodId, call.connectionCallId, request);
+      output.write(Frame.Type.REQUEST, methodId, callId, request, call.deadlineNanos);
+    }
+  }
+
+  private void handleDroppedFrame(Frame.Type type, long callId, boolean hasTimedOut) {
+    if (type != Frame.Type.REQUEST || isClosed) {
+      return;
+    }
+    if (bypass != null && node.sendsTimeouts()) {
+      // The receiver's CallIdSet would otherwise keep a gap for as long as the connection lasts.
+      Objects.requireNonNull(writer)
+          .write(Frame.Type.PING, 0, callId, Envelope.of(Empty.getDefaultInstance()));
+    }
+    PendingCall<?> call = calls.get(callId);
+    if (call != null && !call.wasSentInDatagram) {
+      call.fail(
+          hasTimedOut || call.isRestarted ? Reason.TIMEOUT : Reason.REQUEST_DROPPED,
+          "the send queue is too long");
     }
   }
 
@@ -355,7 +380,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void receiveFrame(Frame frame) {
-    PendingCall<?> call = calls.get(frame.callId());
+    PendingCall<?> call = calls.get(Frame.removeTimeout(frame.callId()));
     if (call == null) {
       // A pong, a repeated response, or the response to a call that has timed out.
       frame.payload().release();
@@ -369,9 +394,14 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
       if (frame.type() != Frame.Type.ERROR) {
         throw new CorruptedFrameException("Unexpected frame type=" + frame.type());
       }
+      String cause = frame.parse(StringValue.parser()).message().getValue();
+      if (frame.methodId() == Frame.RESPONSE_DROPPED_CODE) {
+        call.fail(Reason.RESPONSE_DROPPED, cause);
+        return;
+      }
       call.fail(
           Reason.REMOTE_ERROR,
-          frame.parse(StringValue.parser()).message().getValue(),
+          cause,
           Objects.requireNonNullElse(
               Refusal.forNumber(frame.methodId()), Refusal.REFUSAL_NOT_PERMITTED));
     }

@@ -32,6 +32,7 @@ final class PendingCall<R extends MessageLite> {
   long deadlineNanos;
   long sentNanos;
   boolean isRestarted;
+  boolean wasSentInDatagram;
   long id;
   @Nullable OutboundConnection connection;
 

@@ -59,6 +59,8 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   private final MeterRegistry meters;
   private final DetourContext detourContext;
   private final Map<String, PathSelector> pathSelectors = new ConcurrentHashMap<>();
+  private final SendQueueBudget sendQueueBudget = new SendQueueBudget();
+  private volatile BooleanSupplier sendsTimeouts = () -> false;
   private volatile LinkSettings linkSettings = LinkSettings.DEFAULTS;
   private volatile BooleanSupplier hasDetours = () -> false;
   private volatile QuicTransport inboundQuic;
@@ -123,6 +125,14 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   public void enableDetours(LinkSettings settings, BooleanSupplier isEnabled) {
     linkSettings = settings;
     hasDetours = isEnabled;
+  }
+
+  /**
+   * While {@code isEnabled} holds, requests carry their timeouts, so that their receivers can drop
+   * late responses. See {@link Frame}.
+   */
+  public void enableRequestTimeouts(BooleanSupplier isEnabled) {
+    sendsTimeouts = isEnabled;
   }
 
   /** Call it before {@link #start}. Without it, the node has the history of release 0.1.0. */
@@ -245,6 +255,14 @@ public final class RpcNode implements RpcServer, AutoCloseable {
     return meters;
   }
 
+  SendQueueBudget getSendQueueBudget() {
+    return sendQueueBudget;
+  }
+
+  boolean sendsTimeouts() {
+    return sendsTimeouts.getAsBoolean();
+  }
+
   boolean allowsTransit() {
     return linkSettings.transit() && hasDetours.getAsBoolean();
   }
@@ -309,15 +327,17 @@ public final class RpcNode implements RpcServer, AutoCloseable {
       boolean isForwarded) {
     boolean isDistant = !peerRegion.equals(options.region());
     socketTuning.configure(channel, isDistant, trafficClass);
+    SendQueueBudget.Account account =
+        sendQueueBudget.getAccount(peerRegion, isDistant ? 0 : peerNodeId, trafficClass);
     if (!isDistant || !trafficClass.isPaced()) {
-      return new FrameWriter(channel, null);
+      return new FrameWriter(channel, null, account);
     }
     var thread = new EventLoopScheduler(loop, WallClock.createSystemClock(Duration.ZERO));
     return new FrameWriter(
         channel,
         isForwarded && trafficClass == TrafficClass.BULK
             ? pacer.createForwardingBudget(peerRegion, peerNodeId, thread)
-            : pacer.createBudget(
-                peerRegion, peerNodeId, trafficClass == TrafficClass.READ, thread));
+            : pacer.createBudget(peerRegion, peerNodeId, trafficClass == TrafficClass.READ, thread),
+        account);
   }
 }

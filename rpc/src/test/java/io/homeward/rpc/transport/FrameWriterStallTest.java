@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
 import io.homeward.rpc.Envelope;
+import io.homeward.rpc.TrafficClass;
 import io.homeward.rpc.pacing.PacedStream;
 import io.homeward.rpc.pacing.SendBudget;
 import io.netty.buffer.Unpooled;
@@ -39,7 +40,13 @@ class FrameWriterStallTest {
     var channel = new EmbeddedChannel();
     channel.freezeTime();
     var budget = new CountingBudget();
-    var writer = new FrameWriter(channel, budget, () -> tcpState);
+    var writer =
+        new FrameWriter(
+            channel,
+            budget,
+            new SendQueueBudget().getAccount("sin", 0, TrafficClass.READ),
+            () -> tcpState,
+            System::nanoTime);
     writer.write(
         Frame.Type.RESPONSE,
         1,

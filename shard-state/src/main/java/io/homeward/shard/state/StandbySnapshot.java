@@ -95,8 +95,11 @@ public final class StandbySnapshot {
   /**
    * Each update also has its key's newest version. A changed version may be destroyed already, and
    * the standby would otherwise show an older one until the next change arrives.
+   *
+   * @param maxBytes the size at which the page ends, if that is less than the usual one
    */
-  public Page readPage(List<ChangedVersion> changedVersions, long previousSequence) {
+  public Page readPage(List<ChangedVersion> changedVersions, long previousSequence, long maxBytes) {
+    int maxPageBytes = (int) Math.min(maxBytes, VersionCopies.MAX_PAGE_BYTES);
     Set<ChangedVersion> namedVersions =
         changedVersions.stream()
             .map(each -> new ChangedVersion(each.key(), each.version(), 0))
@@ -104,7 +107,7 @@ public final class StandbySnapshot {
     Map<String, UpdateBuilder> buildersByKey = new LinkedHashMap<>();
     Deque<ChangedVersion> remaining = new ArrayDeque<>(changedVersions);
     int pageBytes = 0;
-    while (!remaining.isEmpty() && pageBytes < VersionCopies.MAX_PAGE_BYTES) {
+    while (!remaining.isEmpty() && pageBytes < maxPageBytes) {
       ChangedVersion changed = remaining.remove();
       UpdateBuilder update = buildersByKey.computeIfAbsent(changed.key(), UpdateBuilder::new);
       ObjectRow newest = update.rows.findNewest();
@@ -118,9 +121,7 @@ public final class StandbySnapshot {
         }
       }
       pageBytes -= update.countedBytes;
-      update
-          .addVersion(changed, VersionCopies.MAX_PAGE_BYTES - pageBytes)
-          .ifPresent(remaining::addFirst);
+      update.addVersion(changed, maxPageBytes - pageBytes).ifPresent(remaining::addFirst);
       update.countedBytes = update.byteCount;
       pageBytes += update.countedBytes;
     }

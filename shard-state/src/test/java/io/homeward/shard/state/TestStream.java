@@ -84,7 +84,8 @@ final class TestStream {
     List<RowBatch> batches = new ArrayList<>();
     List<StandbySnapshot.ChangedVersion> remaining = StandbySnapshot.listChangedVersions(changes);
     while (!changes.isEmpty() && (batches.isEmpty() || !remaining.isEmpty())) {
-      StandbySnapshot.Page page = takeSnapshot().readPage(remaining, previousSequence);
+      StandbySnapshot.Page page =
+          takeSnapshot().readPage(remaining, previousSequence, Long.MAX_VALUE);
       remaining = page.remaining();
       batches.add(
           takeSnapshot()

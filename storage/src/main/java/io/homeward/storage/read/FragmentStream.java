@@ -52,7 +52,8 @@ final class FragmentStream implements ExtentStream {
 
   /**
    * Limits a consumer's wait for one chunk. The timeouts of the cache node, the link's queue and
-   * each replica add up to minutes, but clients time out after 60 s.
+   * each replica add up to minutes, but clients time out after 60 s. A background read has no such
+   * limit, since its repetition would wait behind its response.
    */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(55);
 
@@ -126,7 +127,7 @@ final class FragmentStream implements ExtentStream {
     var result = new CompletableFuture<ByteBuf>();
     lastResult = result;
     CompletableFuture<ByteBuf> read = isReadAhead ? repeatIfExpired(chunk) : chunk.data();
-    if (!read.isDone()) {
+    if (!read.isDone() && !reads.isBackground()) {
       Futures.pollUntilDone(scheduler, result, READ_TIMEOUT, () -> failWithTimeout(result));
     }
     // Asynchronous even if the chunk is there, so that a consumer's loop cannot recurse.

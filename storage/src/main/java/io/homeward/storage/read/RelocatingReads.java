@@ -139,6 +139,10 @@ final class RelocatingReads {
     return extent;
   }
 
+  boolean isBackground() {
+    return background != null;
+  }
+
   /** Without this, a read from a cut-off region would wait for each replica's timeout in turn. */
   private CompletableFuture<ByteBuf> readUnlessCutOff(
       ExtentLocation extent, ByteRange range, long startNanos) {

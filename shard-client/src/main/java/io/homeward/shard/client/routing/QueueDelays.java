@@ -4,12 +4,21 @@ import io.homeward.common.load.DelayMeter;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.shard.api.IndexQueue;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 
-/** The delays that the shard leaders of one home region have recently reported. */
+/** The delays that calls to the shard leaders of one home region have recently met. */
 public final class QueueDelays {
+  /** How long one late or dropped call shows that the paced connections have a queue. */
+  private static final long CONGESTION_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** A link carries few large writes per second, so their samples must last longer. */
+  private static final Duration LARGE_WRITE_PERIOD = Duration.ofMillis(300);
+
   private final Map<IndexQueue, DelayMeter> meters = new EnumMap<>(IndexQueue.class);
+  private boolean hasSeenCongestion;
+  private long congestedNanos;
 
   /**
    * Records a leader's direct answer. {@code lateNanos} is its wait beyond the hedge delay, which
@@ -25,18 +34,47 @@ public final class QueueDelays {
     long queueNanos = 1000L * response.getQueueMicros();
     long totalNanos = queueNanos + 1000L * response.getServiceMicros();
     long pacedNanos = requestClass == RequestClass.SMALL ? 0 : Math.max(0, lateNanos);
-    if (request.getQuery().hasList()) {
-      // The time of a merge depends on the listing, and says little about the load.
-      getMeter(IndexQueue.LISTINGS).addSample(queueNanos + pacedNanos, nowNanos);
-    } else if (request.getQuery().hasLookup()) {
-      getMeter(IndexQueue.LOOKUPS).addSample(totalNanos + pacedNanos, nowNanos);
-    } else if (request.getCommand().hasWrite() && requestClass == RequestClass.SMALL) {
-      getMeter(IndexQueue.WRITES).addSample(totalNanos, nowNanos);
+    if (requestClass.getTrafficClass().isPaced() && lateNanos > 0) {
+      observeCongestion(nowNanos);
+    }
+    // The time of a merge depends on the listing, and says little about the load.
+    boolean isTimed = request.getQuery().hasLookup() || requestClass == RequestClass.SMALL;
+    observeDelay(request, requestClass, (isTimed ? totalNanos : queueNanos) + pacedNanos, nowNanos);
+    if (request.getCommand().hasWrite() && requestClass == RequestClass.SMALL) {
       shardWriteDelay.addSample(totalNanos, nowNanos);
     }
   }
 
+  /** Records the delay of a call, also of one that has ended without an answer. */
+  void observeDelay(
+      ShardRequest request, RequestClass requestClass, long delayNanos, long nowNanos) {
+    if (request.getQuery().hasList() || request.getQuery().hasListParts()) {
+      getMeter(IndexQueue.LISTINGS).addSample(delayNanos, nowNanos);
+    } else if (request.getQuery().hasLookup()) {
+      getMeter(IndexQueue.LOOKUPS).addSample(delayNanos, nowNanos);
+    } else if (request.getCommand().hasWrite() && requestClass == RequestClass.SMALL) {
+      getMeter(IndexQueue.WRITES).addSample(delayNanos, nowNanos);
+    } else if (request.getCommand().hasWrite() && requestClass == RequestClass.LARGE) {
+      getMeter(IndexQueue.LARGE_WRITES).addSample(delayNanos, nowNanos);
+    }
+  }
+
+  void observeCongestion(long nowNanos) {
+    hasSeenCongestion = true;
+    congestedNanos = nowNanos;
+  }
+
+  /** Returns whether a late paced call more likely waits in a queue than on a broken path. */
+  boolean isCongested(long nowNanos) {
+    return hasSeenCongestion && nowNanos - congestedNanos < CONGESTION_NANOS;
+  }
+
   public DelayMeter getMeter(IndexQueue queue) {
-    return meters.computeIfAbsent(queue, _ -> new DelayMeter());
+    return meters.computeIfAbsent(
+        queue,
+        _ ->
+            queue == IndexQueue.LARGE_WRITES
+                ? new DelayMeter(LARGE_WRITE_PERIOD)
+                : new DelayMeter());
   }
 }

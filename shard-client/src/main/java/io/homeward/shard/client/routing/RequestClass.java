@@ -11,13 +11,18 @@ enum RequestClass {
   SMALL(TrafficClass.CONTROL, 0),
   /** The leader consults other shards, or reads many rows. */
   COMPOUND(TrafficClass.CONTROL, 300),
-  /** The response is large, and shares the link with other reads. */
+  /** The request or the response is large, and shares the link with other reads. */
   LARGE(TrafficClass.READ, 500),
   /** The leader may read a thousand blocks from disk, so an early hedge would only add load. */
   SCANNING(TrafficClass.READ, 1200);
 
-  /** A standby's longer batches, as of a backfill, would delay the commits on their link. */
+  /**
+   * A standby's longer batches, or longer lists of parts, would delay the commits on their link.
+   */
   private static final int MAX_UNPACED_BATCH_BYTES = 16 << 10;
+
+  /** One DeleteObjects request sends such a write to every shard. */
+  private static final int MAX_UNPACED_DELETION_BYTES = 2 << 10;
 
   private final TrafficClass trafficClass;
   private final long extraDelayNanos;
@@ -33,6 +38,11 @@ enum RequestClass {
     }
     if (request.hasCommand()) {
       Write write = request.getCommand().getWrite();
+      if ((write.getDeleteObjects().getObjectsCount() > 1
+              && request.getSerializedSize() > MAX_UNPACED_DELETION_BYTES)
+          || (write.hasCompleteUpload() && request.getSerializedSize() > MAX_UNPACED_BATCH_BYTES)) {
+        return LARGE;
+      }
       boolean isCompound =
           write.hasCompleteUpload()
               || write.getPutObject().getVerifyDurability()

@@ -1,12 +1,15 @@
 package io.homeward.shard.client.routing;
 
 import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.RpcException;
 import io.homeward.shard.api.IndexException;
 import io.homeward.shard.api.IndexMethods;
 import java.time.Duration;
@@ -36,6 +39,8 @@ final class ShardCall {
   private final long deadlineNanos;
   private final CompletableFuture<Envelope<ShardResponse>> result = new CompletableFuture<>();
   private Cancellable timer = () -> {};
+  private ShardRequest firstRequest = ShardRequest.getDefaultInstance();
+  private long startNanos;
 
   /** The node that has the last attempt, while that is unanswered and not waiting for a pacer. */
   private int holderNodeId = NO_NODE;
@@ -64,7 +69,10 @@ final class ShardCall {
     scheduler = rpcClient.getScheduler();
   }
 
-  /** The result fails with {@code UNAVAILABLE}, and never before the deadline. */
+  /**
+   * The result fails with {@code UNAVAILABLE}, and never before the deadline. If a send queue is
+   * too long and the request has had no effect, it fails with {@code OVERLOADED}.
+   */
   CompletableFuture<Envelope<ShardResponse>> start() {
     route.observeCall();
     sendAttempt();
@@ -81,6 +89,7 @@ final class ShardCall {
   private void sendAttemptTo(int nodeId) {
     long sentNanos = scheduler.getNanoTime();
     if (sentNanos - deadlineNanos >= 0) {
+      route.observeTimeout(firstRequest, startNanos, sentNanos);
       result.completeExceptionally(IndexException.createShardTimeout(route.getShardId()));
       return;
     }
@@ -89,6 +98,10 @@ final class ShardCall {
         createRequest.get().toBuilder()
             .setTimeoutMillis((int) Math.max(1, timeoutNanos / 1_000_000))
             .build();
+    if (attemptCount == 0) {
+      firstRequest = request;
+      startNanos = sentNanos;
+    }
     RequestClass requestClass = RequestClass.classify(request);
     var options =
         new CallOptions(
@@ -108,7 +121,28 @@ final class ShardCall {
     rpcClient
         .callWithPayload(nodeId, IndexMethods.CALL_SHARD, Envelope.of(request), options)
         .whenComplete(
-            (response, _) -> finishAttempt(attempt, nodeId, request, sentNanos, response));
+            (response, failure) -> {
+              if (failure != null && Futures.unwrap(failure) instanceof RpcException cause) {
+                handleDrop(request, sentNanos, cause.getReason());
+              }
+              finishAttempt(attempt, nodeId, request, sentNanos, response);
+            });
+  }
+
+  /** Refuses a call that a send queue has dropped, since another attempt would meet that queue. */
+  private void handleDrop(ShardRequest request, long sentNanos, RpcException.Reason reason) {
+    boolean isUnsent = reason == RpcException.Reason.REQUEST_DROPPED;
+    if (!isUnsent && reason != RpcException.Reason.RESPONSE_DROPPED) {
+      return;
+    }
+    route.observeDrop(request, sentNanos, scheduler.getNanoTime());
+    // The next attempt of a lookup omits its bytes, and an earlier one may still be answered.
+    if (attemptCount == 1 && (request.hasCommand() ? isUnsent : !request.getQuery().hasLookup())) {
+      timer.cancel();
+      result.completeExceptionally(
+          new IndexException(
+              IndexStatus.INDEX_STATUS_OVERLOADED, "The link to the home region is overloaded"));
+    }
   }
 
   private void finishAttempt(
@@ -191,7 +225,10 @@ final class ShardCall {
   private void handleTimer() {
     long nowNanos = scheduler.getNanoTime();
     boolean isRelayed = attemptCount > primaryAttempt && holderNodeId != NO_NODE;
-    if (nowNanos - deadlineNanos >= 0 || route.tryHedge(holderNodeId, isRelayed, nowNanos)) {
+    if (nowNanos - deadlineNanos < 0
+        && route.isWaitingForLink(holderNodeId, firstRequest, nowNanos)) {
+      scheduleAttempt(RETRY_DELAY_NANOS);
+    } else if (nowNanos - deadlineNanos >= 0 || route.tryHedge(holderNodeId, isRelayed, nowNanos)) {
       timedAttemptCount++;
       sendAttempt();
     } else {

@@ -26,6 +26,12 @@ final class ShardRoute {
   /** A node that has answered within this time is slow rather than dead. */
   private static final long SILENCE_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** A leader that has no other calls answers a poll within this time. */
+  private static final long MAX_POLL_GAP_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** A full send queue drops at once. This exceeds admission's target. */
+  private static final long MIN_DROP_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final int shardId;
   private final String homeRegion;
   private final ClusterHealth health;
@@ -213,6 +219,37 @@ final class ShardRoute {
     // A leader with a backlog answers in large batches, and hedges would add to the backlog.
     silenceNanos = Math.max(silenceNanos, writeDelay.getNanos(nowNanos));
     return answerNanos == null ? 0 : Math.max(0, answerNanos + silenceNanos - nowNanos);
+  }
+
+  /** Counts a call's timeout as delay, unless the shard has had no leader that answers. */
+  void observeTimeout(ShardRequest request, long startNanos, long nowNanos) {
+    if (clock.hasSampleSince(startNanos) && clock.getSilenceNanos(nowNanos) < MAX_POLL_GAP_NANOS) {
+      queueDelays.observeDelay(
+          request,
+          RequestClass.classify(request),
+          Math.max(0, nowNanos - startNanos - getHedgeDelayNanos()),
+          nowNanos);
+    }
+  }
+
+  /** Counts a call whose request or response a send queue has dropped as delay. */
+  void observeDrop(ShardRequest request, long sentNanos, long nowNanos) {
+    queueDelays.observeCongestion(nowNanos);
+    queueDelays.observeDelay(
+        request,
+        RequestClass.classify(request),
+        Math.max(nowNanos - sentNanos, MIN_DROP_DELAY_NANOS),
+        nowNanos);
+  }
+
+  /**
+   * Returns whether a late call to {@code nodeId} waits for a congested link. Its hedge would wait
+   * there too, and double the bytes.
+   */
+  boolean isWaitingForLink(int nodeId, ShardRequest request, long nowNanos) {
+    return queueDelays.isCongested(nowNanos)
+        && nodeId == getPreferredNodeId()
+        && RequestClass.classify(request).getTrafficClass().isPaced();
   }
 
   void observeLatency(long sentNanos, long receivedNanos) {

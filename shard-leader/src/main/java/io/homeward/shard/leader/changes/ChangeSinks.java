@@ -23,7 +23,12 @@ public final class ChangeSinks {
     return switch (subscription.getSubscriber().getKindCase()) {
       case STANDBY_BUCKET_ID ->
           Optional.of(
-              new StandbySink(shard, SubscriptionId.of(subscription), loop.router(), group));
+              new StandbySink(
+                  shard,
+                  SubscriptionId.of(subscription),
+                  loop.router(),
+                  group,
+                  loop.standbyWindows()));
       case EVENTS, KIND_NOT_SET -> Optional.empty();
     };
   }

@@ -2,8 +2,11 @@ package io.homeward.shard.leader.standby;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.common.Futures;
+import io.homeward.common.load.SharedWindow;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.protocol.cluster.Shard;
@@ -25,6 +28,7 @@ import io.homeward.shard.state.ChangeQueues;
 import io.homeward.shard.state.StandbySnapshot;
 import io.homeward.shard.state.StandbySnapshot.ChangedVersion;
 import io.homeward.shard.state.SubscriptionId;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,35 +38,59 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Sends one source shard's changes to every shard of the standby, a batch at a time. It sends the
- * versions as they are now, so a batch can be repeated.
+ * versions as they are now, so a batch can be repeated. All sinks of a node share one window for
+ * each standby region.
  */
 public final class StandbySink implements ChangeSink {
   /** One batch is in flight, so this and the round trip limit a shard's rate of seeding. */
   private static final int MAX_ROW_COUNT = 2048;
 
+  /** The target leaves most of an index call's timeout for a link that slows down. */
+  private static final SharedWindow.Limits WINDOW_LIMITS =
+      new SharedWindow.Limits(
+          /* minBytes= */ 128 << 10,
+          /* initialBytes= */ 512 << 10,
+          /* maxBytes= */ 16 << 20,
+          /* targetLatency= */ Duration.ofSeconds(1));
+
+  /** A round counts with this until it has been read. */
+  private static final long ESTIMATED_VERSION_BYTES = 2 << 10;
+
   /** The batches of one snapshot, by standby shard, and what has to follow them. */
   private record Round(
-      long standbyId,
-      Map<Integer, RowBatch.Builder> batchesByShardId,
-      List<ChangedVersion> remaining) {}
+      long standbyId, Map<Integer, RowBatch> batchesByShardId, List<ChangedVersion> remaining) {
+    long getByteCount() {
+      return batchesByShardId.values().stream().mapToLong(RowBatch::getSerializedSize).sum();
+    }
+  }
 
   private final Shard shard;
   private final SubscriptionId id;
   private final IndexRouter router;
   private final ReplicatedGroup<Command, CommandResult> group;
+  private final SharedWindow.Registry windows;
 
   /** Of the standby shards that have refused the last batch. */
   private final Map<Integer, StreamPosition> refusedPositionsByShardId = new HashMap<>();
+
+  private long lastRoundBytes;
 
   public StandbySink(
       Shard shard,
       SubscriptionId id,
       IndexRouter router,
-      ReplicatedGroup<Command, CommandResult> group) {
+      ReplicatedGroup<Command, CommandResult> group,
+      SharedWindow.Registry windows) {
+    this.windows = windows;
     this.shard = shard;
     this.id = id;
     this.router = router;
     this.group = group;
+  }
+
+  /** Returns the windows for all sinks of one node. */
+  public static SharedWindow.Registry createWindows() {
+    return new SharedWindow.Registry(WINDOW_LIMITS);
   }
 
   @Override
@@ -81,6 +109,40 @@ public final class StandbySink implements ChangeSink {
   }
 
   private CompletableFuture<Void> sendVersions(ChangeBatch changes, List<ChangedVersion> versions) {
+    long estimatedBytes = Math.max(lastRoundBytes, ESTIMATED_VERSION_BYTES * versions.size());
+    return windows
+        .getWindow(getStandbyRegion())
+        .acquirePermit(this, estimatedBytes, router.getScheduler())
+        .thenCompose(
+            permit ->
+                completedFuture(permit)
+                    .thenCompose(_ -> transferRound(changes, versions, permit))
+                    .whenComplete(
+                        (_, failure) -> {
+                          if (failure == null) {
+                            permit.releaseAfterSuccess(0);
+                          } else {
+                            permit.releaseAfterFailure();
+                          }
+                        }))
+        .thenCompose(
+            remaining ->
+                remaining.isEmpty() ? completedFuture(null) : sendVersions(changes, remaining));
+  }
+
+  /** Returns the empty string while this node's map lacks the standby. */
+  private String getStandbyRegion() {
+    return router
+        .getClusterView()
+        .getSnapshot()
+        .findBucket(id.bucketId())
+        .map(bucket -> bucket.getSettings().getStandby().getHomeRegion())
+        .orElse("");
+  }
+
+  /** Returns the versions that did not fit. */
+  private CompletableFuture<List<ChangedVersion>> transferRound(
+      ChangeBatch changes, List<ChangedVersion> versions, SharedWindow.Permit permit) {
     ClusterSnapshot map = router.getClusterView().getSnapshot();
     Map<Integer, StreamPosition> refusedPositions = Map.copyOf(refusedPositionsByShardId);
     return group
@@ -100,10 +162,13 @@ public final class StandbySink implements ChangeSink {
                                 map,
                                 refusedPositions,
                                 changes,
-                                versions)))
+                                versions,
+                                permit.getMaxBytes())))
         .thenCompose(
             round ->
-                round.map(next -> sendRound(next, changes)).orElseGet(() -> completedFuture(null)));
+                round
+                    .map(next -> sendRound(next, permit))
+                    .orElseGet(() -> completedFuture(List.of())));
   }
 
   /**
@@ -114,13 +179,14 @@ public final class StandbySink implements ChangeSink {
       ClusterSnapshot map,
       Map<Integer, StreamPosition> refusedPositions,
       ChangeBatch changes,
-      List<ChangedVersion> versions) {
+      List<ChangedVersion> versions,
+      long maxBytes) {
     StandbyBucket standby = snapshot.getStandby();
     List<Shard> targets = map.getShards(standby.getHomeRegion());
     if (targets.isEmpty() || refusedPositions.values().stream().anyMatch(snapshot::isDiverged)) {
       return new Round(standby.getId(), Map.of(), versions);
     }
-    StandbySnapshot.Page page = snapshot.readPage(versions, changes.previousSequence());
+    StandbySnapshot.Page page = snapshot.readPage(versions, changes.previousSequence(), maxBytes);
     RowBatch common =
         snapshot
             .createBatch(
@@ -142,27 +208,29 @@ public final class StandbySink implements ChangeSink {
       Objects.requireNonNull(batchesByShardId.get(KeyHash.getShardId(map, bucket, update.getKey())))
           .addUpdates(update);
     }
-    return new Round(standby.getId(), batchesByShardId, page.remaining());
+    return new Round(
+        standby.getId(),
+        ImmutableMap.copyOf(Maps.transformValues(batchesByShardId, RowBatch.Builder::build)),
+        page.remaining());
   }
 
-  private CompletableFuture<Void> sendRound(Round round, ChangeBatch changes) {
+  private CompletableFuture<List<ChangedVersion>> sendRound(
+      Round round, SharedWindow.Permit permit) {
     if (round.batchesByShardId().isEmpty()) {
       throw new IndexException(
           IndexStatus.INDEX_STATUS_PRECONDITION_FAILED,
           "The standby is frozen, or its home was removed");
     }
+    lastRoundBytes = round.getByteCount();
+    permit.setByteCount(lastRoundBytes);
     return Futures.collectAll(
             round.batchesByShardId().entrySet().stream()
                 .map(entry -> sendBatch(entry.getKey(), round.standbyId(), entry.getValue()))
                 .toList())
-        .thenCompose(
-            _ ->
-                round.remaining().isEmpty()
-                    ? completedFuture(null)
-                    : sendVersions(changes, round.remaining()));
+        .thenApply(_ -> round.remaining());
   }
 
-  private CompletableFuture<Void> sendBatch(int shardId, long standbyId, RowBatch.Builder batch) {
+  private CompletableFuture<Void> sendBatch(int shardId, long standbyId, RowBatch batch) {
     return router
         .runCommand(
             shardId,
