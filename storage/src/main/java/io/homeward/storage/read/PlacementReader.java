@@ -120,10 +120,13 @@ public final class PlacementReader {
     Placement placement = extent.getPlacement();
     Packing packing = placement.getPacking();
     long offset = Placements.getReplicaLength(placement.getLayout(), packing.getPackedLength());
-    List<ByteRange> ranges = List.of(createRange(offset, packing.getRangeMapSize()));
-    return HedgedRead.readFirst(
-        getHedgePolicy(extent, ranges, priority),
-        createSources(extent, rankReplicas(extent, ranges), ranges, priority));
+    return readBisecting(
+        List.of(createRange(offset, packing.getRangeMapSize())),
+        priority,
+        ranges ->
+            HedgedRead.readFirst(
+                getHedgePolicy(extent, ranges, priority),
+                createSources(extent, rankReplicas(extent, ranges), ranges, priority)));
   }
 
   private CompletableFuture<ByteBuf> readPacked(
@@ -173,10 +176,18 @@ public final class PlacementReader {
   /** Returns {@code ranges} of the bytes that a replica with {@code codeIndex} holds or would. */
   public CompletableFuture<ByteBuf> readCodeIndex(
       ExtentLocation extent, int codeIndex, List<ByteRange> ranges, ReadPriority priority) {
-    CompletableFuture<ByteBuf> read = readFromAnySource(extent, codeIndex, ranges, priority);
+    return readBisecting(
+        ranges, priority, part -> readFromAnySource(extent, codeIndex, part, priority));
+  }
+
+  private static CompletableFuture<ByteBuf> readBisecting(
+      List<ByteRange> ranges,
+      ReadPriority priority,
+      Function<List<ByteRange>, CompletableFuture<ByteBuf>> readRanges) {
+    CompletableFuture<ByteBuf> read = readRanges.apply(ranges);
     return priority == ReadPriority.FOREGROUND
         ? read
-        : read.exceptionallyCompose(failure -> bisectRead(extent, codeIndex, ranges, failure));
+        : read.exceptionallyCompose(failure -> bisectRead(ranges, readRanges, failure));
   }
 
   /**
@@ -184,8 +195,10 @@ public final class PlacementReader {
    * only in smaller reads, also while a further one is unreachable. The halves are read in turn, so
    * bytes that no replica has fail it quickly.
    */
-  private CompletableFuture<ByteBuf> bisectRead(
-      ExtentLocation extent, int codeIndex, List<ByteRange> ranges, Throwable failure) {
+  private static CompletableFuture<ByteBuf> bisectRead(
+      List<ByteRange> ranges,
+      Function<List<ByteRange>, CompletableFuture<ByteBuf>> readRanges,
+      Throwable failure) {
     long firstBlock = ranges.getFirst().getOffset() / BlockFormat.PAYLOAD_SIZE;
     long lastBlock = (getEndOffset(ranges.getLast()) - 1) / BlockFormat.PAYLOAD_SIZE;
     if (firstBlock == lastBlock
@@ -195,7 +208,7 @@ public final class PlacementReader {
     }
     long middleOffset = (firstBlock + lastBlock + 1) / 2 * BlockFormat.PAYLOAD_SIZE;
     Function<List<ByteRange>, CompletableFuture<ByteBuf>> readHalf =
-        half -> readCodeIndex(extent, codeIndex, half, ReadPriority.BACKGROUND);
+        half -> readBisecting(half, ReadPriority.BACKGROUND, readRanges);
     CompletableFuture<ByteBuf> first = readHalf.apply(ByteRanges.clip(ranges, 0, middleOffset));
     CompletableFuture<ByteBuf> second =
         first.thenCompose(

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Layout;
+import io.homeward.protocol.storage.Packing;
 import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.storage.CopySource;
@@ -223,5 +224,31 @@ class PipelinedExtentCopierTest {
     cluster.stopNode(13);
 
     assertReadable(HOME_CLIENT, copyHome(source, ALL_BYTES, /* isCoded= */ false), ALL_BYTES);
+  }
+
+  @Test
+  void combinesReplicasWithDifferentBadBlocksInTheRangeMap() {
+    List<ByteRange> ranges = createLiveRanges(5000);
+    ExtentLocation home = copyHome(cluster.writeExtent(REPLICATED, data), ranges, false);
+    cluster.scheduler.runFor(Duration.ofSeconds(3));
+    Packing packing = home.getPlacement().getPacking();
+    assertThat(packing.getRangeMapSize()).isGreaterThan(4 * BlockFormat.PAYLOAD_SIZE);
+    long firstBlock = packing.getPackedLength() / BlockFormat.PAYLOAD_SIZE;
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster
+          .getDisk(nodeId)
+          .flipBit(
+              cluster.getReplicaFileName(nodeId),
+              (firstBlock + nodeId) * BlockFormat.BLOCK_SIZE + 100);
+    }
+    List<Replica> rebuilt = List.of(cluster.createReplica(9, 0));
+
+    cluster.scheduler.await(
+        cluster
+            .getNode(9)
+            .getCopier()
+            .rebuildReplicas(home, 0, rebuilt, WRITE_PURPOSE_MAINTENANCE));
+
+    assertReadable(HOME_CLIENT, withReplicas(home, rebuilt), ranges.subList(4990, 5000));
   }
 }
