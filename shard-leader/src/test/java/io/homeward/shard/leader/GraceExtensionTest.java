@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.view.DiskUsage;
 import io.homeward.cluster.view.NodeHealth;
+import io.homeward.protocol.storage.Fragment;
 import io.homeward.shard.api.ExtentIds;
+import io.homeward.shard.leader.SimulatedIndex.Client;
 import io.homeward.shard.state.catalog.CatalogReader;
+import io.homeward.storage.Placements;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,6 +36,23 @@ class GraceExtensionTest {
     cluster.scheduler.await(client.catalog.retainRanges(replaced.getFragmentsList()));
 
     assertThat(getDropAfterMillis(client.extentId) > dropAfterMillis).isEqualTo(expectsExtension);
+  }
+
+  @Test
+  void doesNotExtendAnotherObjectBetweenTheFragmentsOfALiveOne() {
+    var client = cluster.new Client(6);
+    Fragment first = client.createPut("live", "123").getFragments(0);
+    client.put("deleted", "12345");
+    Fragment last = client.createPut("live", "456").getFragments(0);
+    client.put("deleted", "678");
+    assertThat(client.awaitReleasedBytes()).isEqualTo(5);
+    long dropAfterMillis = getDropAfterMillis(client.extentId);
+
+    long length = Placements.getFragmentEnd(last) - first.getOffset();
+    cluster.scheduler.await(
+        client.catalog.retainRanges(List.of(first.toBuilder().setLength(length).build())));
+
+    assertThat(getDropAfterMillis(client.extentId)).isEqualTo(dropAfterMillis);
   }
 
   private long getDropAfterMillis(long extentId) {
