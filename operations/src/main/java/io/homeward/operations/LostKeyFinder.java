@@ -3,6 +3,7 @@ package io.homeward.operations;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.ClusterSnapshot;
@@ -98,13 +99,14 @@ public final class LostKeyFinder {
                       context
                           .startCall(() -> context.router().findDanglingKeys(shard.getId(), cursor))
                           .join(),
-                      _ -> false,
+                      key -> hasFrozenPrimary(snapshot, key),
                       findings)));
     }
     scans.addAll(
         createAwaitedScans(
             snapshot,
             AwaitedQueue.listPromotedQueues(snapshot),
+            _ -> true,
             row -> row.getAvailability() != Availability.READABLE,
             row -> row.getAvailability() == Availability.UNREADABLE));
     scans.addAll(createExtentScans(shards, tails, finalTails, /* scansUploads= */ true));
@@ -121,13 +123,30 @@ public final class LostKeyFinder {
     ExtentTails tails =
         collectTails(shards, (admin, shard) -> admin.findBytesAtRisk(List.of(shard), nodeIds));
     List<Scan> scans = createExtentScans(shards, tails, tails, /* scansUploads= */ false);
-    scans.addAll(
-        createAwaitedScans(
-            snapshot,
-            AwaitedQueue.listServingQueues(snapshot, nodeIds),
-            row -> row.dependsOnNodes(nodeIds),
-            _ -> false));
+    // The other rows await extents that their catalogs have just shown to be safe.
+    Set<Integer> unexaminedIds =
+        Sets.union(snapshot.getOtherShardIds(shards), silentShardIds).immutableCopy();
+    if (!tails.isEmpty() || !unexaminedIds.isEmpty()) {
+      scans.addAll(
+          createAwaitedScans(
+              snapshot,
+              AwaitedQueue.listServingQueues(snapshot, nodeIds),
+              row ->
+                  unexaminedIds.contains(AwaitedQueue.getSourceShardId(row))
+                      || row.getFragmentsList().stream().anyMatch(tails::overlaps),
+              row -> row.dependsOnNodes(nodeIds),
+              _ -> false));
+    }
     return readPage(snapshot, scans, cursor);
+  }
+
+  /** Returns whether {@code standby recover} may still complete the version. */
+  private static boolean hasFrozenPrimary(ClusterSnapshot snapshot, FoundKey key) {
+    return snapshot
+        .findBucket(key.getBucketId())
+        .map(bucket -> bucket.getSettings().getStandby())
+        .filter(former -> former.hasAbandonment() && !snapshot.isRegionLost(former.getHomeRegion()))
+        .isPresent();
   }
 
   /** Merges the answers of {@code shards}, and records those that give none. */
@@ -185,6 +204,7 @@ public final class LostKeyFinder {
   private List<Scan> createAwaitedScans(
       ClusterSnapshot snapshot,
       List<AwaitedQueue> queues,
+      Predicate<AwaitedRow> isExamined,
       Predicate<AwaitedCopies> isListed,
       Predicate<AwaitedCopies> mayRecover) {
     AwaitedScan scan = context.createAwaitedScan(snapshot);
@@ -194,7 +214,7 @@ public final class LostKeyFinder {
           (cursor, findings) -> {
             long afterNumber = cursor.isEmpty() ? 0 : Longs.fromByteArray(cursor.toByteArray());
             AwaitedScan.Page page =
-                context.startCall(() -> scan.readPage(queue, afterNumber, _ -> true)).join();
+                context.startCall(() -> scan.readPage(queue, afterNumber, isExamined)).join();
             Map<FoundKey, Boolean> mayRecoverByKey = new LinkedHashMap<>();
             page.rows().stream()
                 .filter(isListed)

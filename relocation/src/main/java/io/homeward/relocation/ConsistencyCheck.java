@@ -24,6 +24,7 @@ import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.relocation.inventory.ReplicaComparison;
 import io.homeward.relocation.inventory.ReplicaComparison.Findings;
 import io.homeward.shard.api.ExtentRows;
+import io.homeward.shard.api.IndexException;
 import io.homeward.shard.api.ReplicaSpread;
 import io.homeward.shard.client.ExtentPages;
 import io.homeward.shard.client.ShardRouter;
@@ -127,14 +128,27 @@ final class ConsistencyCheck {
         unreachable.add("shard " + shard.getId());
         continue;
       }
-      var comparison =
-          new ReplicaComparison(storage, router, node.getId(), shard.getId(), verifiesBlocks);
-      compared =
-          compared.thenCompose(_ -> comparison.run(findings -> addFindings(findings, retiredKeys)));
+      compared = compared.thenCompose(_ -> compareWithShard(node, shard, retiredKeys));
     }
     return compared
         .thenCompose(_ -> countLeaks(node, retiredKeys))
         .exceptionally(failure -> addUnreachable("node " + node.getName(), failure));
+  }
+
+  /** A shard that does not answer leaves the node's other replicas to be checked. */
+  private CompletableFuture<Void> compareWithShard(
+      Node node, Shard shard, List<ReplicaKey> retiredKeys) {
+    String name = "shard " + shard.getId();
+    if (unreachable.contains(name)) {
+      return completedFuture(null);
+    }
+    return new ReplicaComparison(storage, router, node.getId(), shard.getId(), verifiesBlocks)
+        .run(findings -> addFindings(findings, retiredKeys))
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrap(failure) instanceof IndexException
+                    ? completedFuture(addUnreachable(name, failure))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<Void> addFindings(Findings findings, List<ReplicaKey> retiredKeys) {

@@ -8,14 +8,11 @@ import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.Shard;
-import io.homeward.protocol.storage.ListReplicasRequest;
-import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.rpc.RpcClient;
 import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.client.ShardRouter;
 import io.homeward.shard.client.standby.AwaitedQueue;
-import io.homeward.storage.Placements;
 import io.homeward.storage.StorageClient;
 import java.time.Duration;
 import java.util.HashSet;
@@ -29,14 +26,13 @@ import java.util.concurrent.CompletableFuture;
  * belongs to the RPC client's scheduler.
  */
 final class LostHomeCleanup {
-  private static final int PAGE_SIZE = 512;
-
   /** While some replicas are awaited, which each pass determines by a scan. */
   private static final Duration RESCAN_INTERVAL = Duration.ofSeconds(20);
 
   private final int nodeId;
   private final Scheduler scheduler;
   private final StorageClient storage;
+  private final LostShardReplicas replicas;
   private final ShardRouter router;
   private final ClusterView view;
   private CompletableFuture<?> cleanup = completedFuture(null);
@@ -50,6 +46,7 @@ final class LostHomeCleanup {
     this.view = view;
     scheduler = rpc.getScheduler();
     storage = new StorageClient(rpc);
+    replicas = new LostShardReplicas(rpc);
   }
 
   /** Starts a pass over this node's replicas, unless the previous one still runs. */
@@ -58,7 +55,7 @@ final class LostHomeCleanup {
       cleanup =
           Futures.collectAll(
                   listObsoleteShardIds(view.getSnapshot()).stream()
-                      .map(shardId -> listKeys(shardId, createStartKey(shardId)))
+                      .map(shardId -> replicas.listFirstKeys(nodeId, shardId))
                       .toList())
               .thenCompose(
                   pages ->
@@ -90,7 +87,11 @@ final class LostHomeCleanup {
                           awaitedExtentIds = extentIds;
                           return Futures.collectAll(
                               listObsoleteShardIds(snapshot).stream()
-                                  .map(shardId -> deleteReplicas(shardId, createStartKey(shardId)))
+                                  .map(
+                                      shardId ->
+                                          replicas
+                                              .listFirstKeys(nodeId, shardId)
+                                              .thenCompose(this::deleteReplicas))
                                   .toList());
                         }))
         .thenCompose(
@@ -117,35 +118,16 @@ final class LostHomeCleanup {
             });
   }
 
-  private CompletableFuture<Void> deleteReplicas(int shardId, ReplicaKey startAfter) {
-    return listKeys(shardId, startAfter)
-        .thenCompose(
-            keys ->
-                keys.isEmpty()
-                    ? completedFuture(null)
-                    : storage
-                        .deleteReplicas(
-                            nodeId,
-                            keys.stream()
-                                .filter(key -> !awaitedExtentIds.contains(key.getExtentId()))
-                                .toList())
-                        .thenCompose(_ -> deleteReplicas(shardId, keys.getLast())));
-  }
-
-  private CompletableFuture<List<ReplicaKey>> listKeys(int shardId, ReplicaKey startAfter) {
-    var request = ListReplicasRequest.newBuilder().setStartAfter(startAfter).setLimit(PAGE_SIZE);
-    return storage
-        .listReplicas(nodeId, request.build())
-        .thenApply(
-            page ->
-                page.getReplicasList().stream()
-                    .map(ReplicaInfo::getKey)
-                    .filter(key -> ExtentIds.getShardId(key.getExtentId()) == shardId)
-                    .toList());
-  }
-
-  private static ReplicaKey createStartKey(int shardId) {
-    return Placements.createKey(ExtentIds.create(shardId, 0), 0);
+  /** Deletes the unawaited ones among {@code keys}, and among their shard's later keys. */
+  private CompletableFuture<Void> deleteReplicas(List<ReplicaKey> keys) {
+    return keys.isEmpty()
+        ? completedFuture(null)
+        : storage
+            .deleteReplicas(
+                nodeId,
+                keys.stream().filter(key -> !awaitedExtentIds.contains(key.getExtentId())).toList())
+            .thenCompose(_ -> replicas.listKeysAfter(nodeId, keys.getLast()))
+            .thenCompose(this::deleteReplicas);
   }
 
   private static List<Integer> listObsoleteShardIds(ClusterSnapshot snapshot) {

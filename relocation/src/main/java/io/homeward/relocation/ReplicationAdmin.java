@@ -144,15 +144,17 @@ public final class ReplicationAdmin {
   }
 
   /**
-   * Returns some of the rows whose awaited bytes the other nodes cannot be shown to cover if {@code
-   * nodeIds} are removed, at least one for each such bucket. It fails if a shard is unreachable.
+   * Complements {@link #findBytesAtRisk(Set)} with the awaited bytes of the shards that do not
+   * remain. Returns at least one row at risk for each such bucket, or fails if a shard is
+   * unreachable.
    */
   public CompletableFuture<List<AwaitedCopies>> findAwaitedRowsAtRisk(Set<Integer> nodeIds) {
     ClusterSnapshot snapshot = view.getSnapshot();
+    Set<Integer> shardIds = snapshot.getOtherShardIds(snapshot.listRemainingShards(nodeIds));
     return createAwaitedScan(snapshot)
         .findFirstRows(
-            AwaitedQueue.listServingQueues(snapshot, nodeIds),
-            _ -> true,
+            shardIds.isEmpty() ? List.of() : AwaitedQueue.listServingQueues(snapshot, nodeIds),
+            row -> shardIds.contains(AwaitedQueue.getSourceShardId(row)),
             row -> row.dependsOnNodes(nodeIds));
   }
 
@@ -162,11 +164,19 @@ public final class ReplicationAdmin {
    */
   public CompletableFuture<List<AwaitedCopies>> findRowsAwaitingNodes(Set<Integer> nodeIds) {
     ClusterSnapshot snapshot = view.getSnapshot();
-    return createAwaitedScan(snapshot)
-        .findFirstRows(
-            AwaitedQueue.listLostShardQueues(snapshot),
-            row -> snapshot.isShardLost(AwaitedQueue.getSourceShardId(row)),
-            row -> row.mayUseNodes(nodeIds));
+    List<AwaitedQueue> queues = AwaitedQueue.listLostShardQueues(snapshot);
+    if (queues.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return new LostShardReplicas(rpc)
+        .findPossibleHolders(snapshot, nodeIds.stream().map(snapshot::getNode).toList())
+        .thenCompose(
+            holders ->
+                createAwaitedScan(snapshot)
+                    .findFirstRows(
+                        holders.isEmpty() ? List.of() : queues,
+                        row -> snapshot.isShardLost(AwaitedQueue.getSourceShardId(row)),
+                        row -> row.mayUseNodes(nodeIds)));
   }
 
   private AwaitedScan createAwaitedScan(ClusterSnapshot snapshot) {

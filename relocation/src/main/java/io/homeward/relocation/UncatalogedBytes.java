@@ -6,28 +6,18 @@ import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
-import io.homeward.protocol.cluster.Node;
-import io.homeward.protocol.cluster.Role;
-import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.AwaitedRow;
 import io.homeward.protocol.storage.ExtentLocation;
-import io.homeward.protocol.storage.ListReplicasRequest;
 import io.homeward.relocation.ReplicationStatus.Backlog;
 import io.homeward.relocation.ReplicationStatus.Totals;
-import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
-import io.homeward.rpc.TrafficClass;
-import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.client.standby.AwaitedCopies;
 import io.homeward.shard.client.standby.AwaitedQueue;
 import io.homeward.shard.client.standby.AwaitedScan;
 import io.homeward.shard.client.standby.FragmentCopies;
 import io.homeward.shard.client.standby.FragmentCopies.Availability;
-import io.homeward.storage.Placements;
-import io.homeward.storage.StorageMethods;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +32,6 @@ import java.util.concurrent.CompletableFuture;
  */
 final class UncatalogedBytes {
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(3);
-  private static final CallOptions LIST_OPTIONS =
-      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(1));
 
   private final RpcClient rpc;
   private final ClusterSnapshot snapshot;
@@ -155,35 +143,8 @@ final class UncatalogedBytes {
   }
 
   private CompletableFuture<Void> findUnknownRegions() {
-    List<CompletableFuture<Void>> calls = new ArrayList<>();
-    for (Node node : snapshot.getNodes()) {
-      if (node.getRolesList().contains(Role.ROLE_STORAGE)) {
-        for (Shard shard : snapshot.getLostShards()) {
-          calls.add(
-              mayHoldReplicas(node, shard)
-                  .thenAccept(
-                      mayHold -> {
-                        if (mayHold) {
-                          unknownRegions.add(node.getRegion());
-                        }
-                      }));
-        }
-      }
-    }
-    return Futures.collectAll(calls).thenApply(_ -> null);
-  }
-
-  private CompletableFuture<Boolean> mayHoldReplicas(Node node, Shard shard) {
-    var request =
-        ListReplicasRequest.newBuilder()
-            .setStartAfter(Placements.createKey(ExtentIds.create(shard.getId(), 0), 0))
-            .setLimit(1);
-    return rpc.call(node.getId(), StorageMethods.LIST, request.build(), LIST_OPTIONS)
-        .thenApply(
-            page ->
-                page.getReplicasList().stream()
-                    .anyMatch(
-                        each -> ExtentIds.getShardId(each.getKey().getExtentId()) == shard.getId()))
-        .exceptionally(_ -> true);
+    return new LostShardReplicas(rpc)
+        .findPossibleHolders(snapshot, snapshot.getNodes())
+        .thenAccept(holders -> holders.forEach(node -> unknownRegions.add(node.getRegion())));
   }
 }

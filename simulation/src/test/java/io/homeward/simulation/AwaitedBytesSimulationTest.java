@@ -86,6 +86,9 @@ class AwaitedBytesSimulationTest {
     cluster.timeline.runFor(Duration.ofSeconds(10));
 
     await(operator.readObject("usw", "nearby"));
+    assertThat(await(getAdmin().checkConsistency(/* verifiesBlocks= */ false)).unreachable())
+        .isNotEmpty()
+        .allMatch(name -> name.startsWith("shard "));
   }
 
   @Test

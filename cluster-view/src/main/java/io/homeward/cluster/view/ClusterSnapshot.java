@@ -9,6 +9,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
@@ -26,6 +27,7 @@ import io.homeward.rpc.PeerDirectory;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One immutable version of the cluster map, indexed for lookups. Lists keep the map's order. */
@@ -238,6 +240,13 @@ public final class ClusterSnapshot implements PeerDirectory {
                 getNodes(shard.getHomeRegion()).stream()
                     .anyMatch(node -> !removedNodeIds.contains(node.getId())))
         .toList();
+  }
+
+  /** Returns the ids of all shards, lost ones included, that are not among {@code excluded}. */
+  public Set<Integer> getOtherShardIds(List<Shard> excluded) {
+    return Sets.difference(Set.copyOf(map.getShardsList()), Set.copyOf(excluded)).stream()
+        .map(Shard::getId)
+        .collect(Collectors.toSet());
   }
 
   public Optional<Shard> findShard(int shardId) {

@@ -57,6 +57,8 @@ class StandbyDrillIT {
 
     runBlock(blocks.get(4));
     assertThat(operator.getStatus().standbys().getFirst().standby()).isEqualTo("usw");
+    assertThat(CLUSTER.run("lost-keys").assertSuccess().output()).contains("second only at home");
+    assertThat(CLUSTER.run("fsck").output()).contains("lost their bytes in a failover");
   }
 
   /** The standby gets the rows of these objects, but not their bytes. */

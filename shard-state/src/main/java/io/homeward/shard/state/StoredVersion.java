@@ -9,8 +9,13 @@ import io.homeward.protocol.storage.Fragment;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
-/** A current or noncurrent version with its fragments, as a scan of a whole shard finds it. */
-public record StoredVersion(FoundKey key, long number, List<Fragment> fragments) {
+/**
+ * A current or noncurrent version with its fragments, as a scan of a whole shard finds it.
+ *
+ * @param lacksParts the rows of its last parts have not arrived from another home
+ */
+public record StoredVersion(
+    FoundKey key, long number, List<Fragment> fragments, boolean lacksParts) {
   /** In ascending order, so that one cursor covers both. */
   private static final byte[] TABLES = {RowKeys.OBJECT, RowKeys.VERSION};
 
@@ -55,6 +60,9 @@ public record StoredVersion(FoundKey key, long number, List<Fragment> fragments)
       key.getVersionIdBuilder().setNumber(info.getHasVersionId() ? info.getVersion() : 0);
     }
     return new StoredVersion(
-        key.build(), info.getVersion(), ObjectTable.readAllFragments(store, row));
+        key.build(),
+        info.getVersion(),
+        ObjectTable.readAllFragments(store, row),
+        VersionCopies.lacksParts(store, row));
   }
 }

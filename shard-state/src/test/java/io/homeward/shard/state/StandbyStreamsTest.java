@@ -147,6 +147,9 @@ class StandbyStreamsTest {
                 .runQuery(Query.newBuilder().setBucketId(TestStream.STANDBY_ID).setLookup(lookup))
                 .getStatus())
         .isEqualTo(IndexStatus.INDEX_STATUS_UNAVAILABLE);
+    assertThat(ObjectFragments.readPage(standby.store, ByteString.EMPTY).versions())
+        .singleElement()
+        .matches(StoredVersion::lacksParts);
   }
 
   @Test
