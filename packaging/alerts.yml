@@ -95,7 +95,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Extents have been under-replicated for an hour."}
       - alert: HomewardStandbyNotFollowing
-        expr: max by (bucket, state) (homeward_cluster_standby_state{state!~"FOLLOWING|SEEDING"}) == 1
+        expr: max by (bucket, state) (homeward_cluster_standby_state{state!~"FOLLOWING|REPAIRING|SEEDING"}) == 1
         for: 5m
         labels: {severity: page}
         annotations: {summary: "The standby of {{ $labels.bucket }} is {{ $labels.state }}; run homeward status."}

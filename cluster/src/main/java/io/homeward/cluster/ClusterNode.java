@@ -10,6 +10,7 @@ import io.homeward.cluster.bootstrap.Bootstrap;
 import io.homeward.cluster.bootstrap.MapSearch;
 import io.homeward.cluster.bucket.BucketDeleter;
 import io.homeward.cluster.bucket.BucketService;
+import io.homeward.cluster.bucket.CopyReconciler;
 import io.homeward.cluster.bucket.DeletionRecorder;
 import io.homeward.cluster.bucket.StandbyFailover;
 import io.homeward.cluster.bucket.StandbyService;
@@ -222,7 +223,8 @@ public final class ClusterNode implements AutoCloseable {
             services.accessKeys(),
             enforcer,
             services.standbys(),
-            failover);
+            failover,
+            new CopyReconciler(updater, shardControl));
     var balancer =
         new LeaderBalancer(
             self.getId(), view, health, slowness, groups, reachability, scheduler, random);

@@ -3,6 +3,7 @@ package io.homeward.cluster;
 import io.homeward.cluster.access.AccessEnforcer;
 import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.bucket.BucketDeleter;
+import io.homeward.cluster.bucket.CopyReconciler;
 import io.homeward.cluster.bucket.StandbyFailover;
 import io.homeward.cluster.bucket.StandbyService;
 import io.homeward.cluster.health.HealthTable;
@@ -41,6 +42,7 @@ final class MapMaintenance {
   private final AccessEnforcer enforcer;
   private final StandbyService standbys;
   private final StandbyFailover failover;
+  private final CopyReconciler reconciler;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private Map<DeletionAttempt, Integer> deletionRoundCounts = Map.of();
 
@@ -52,7 +54,8 @@ final class MapMaintenance {
       AccessKeys accessKeys,
       AccessEnforcer enforcer,
       StandbyService standbys,
-      StandbyFailover failover) {
+      StandbyFailover failover,
+      CopyReconciler reconciler) {
     this.settings = settings;
     this.health = health;
     this.topology = topology;
@@ -61,11 +64,13 @@ final class MapMaintenance {
     this.enforcer = enforcer;
     this.standbys = standbys;
     this.failover = failover;
+    this.reconciler = reconciler;
   }
 
   void runRound(ClusterSnapshot snapshot, long epochMillis) {
     tasks.startUnlessRunning("raise the minimum map version", enforcer::enforceRequiredVersion);
     abortStalledDeletions(snapshot);
+    reconciler.runRound(snapshot);
     for (Bucket bucket : snapshot.getBuckets()) {
       if (bucket.getSettings().getStandby().getFailoverAttempt() != 0) {
         // Clients wait, so the leader does not first find out whether the coordinator has failed.

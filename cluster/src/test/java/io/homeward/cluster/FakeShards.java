@@ -7,10 +7,13 @@ import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.RecentRevocations;
+import io.homeward.protocol.index.CopyState;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -101,6 +104,21 @@ final class FakeShards implements ShardControl {
 
   @Override
   public CompletableFuture<StandbyProgress> inspectStandby(Bucket primary) {
+    throw new UnsupportedOperationException("No bucket has a standby");
+  }
+
+  @Override
+  public CompletableFuture<CopyState> inspectCopy(int shardId, long bucketId) {
+    return call(shardId, CopyState::getDefaultInstance);
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> listIncompleteCopies(int shardId) {
+    return call(shardId, List::of);
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> findByteGaps(Bucket copy, boolean mayHaveLostCommits) {
     throw new UnsupportedOperationException("No bucket has a standby");
   }
 

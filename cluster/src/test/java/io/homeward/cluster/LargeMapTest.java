@@ -8,12 +8,15 @@ import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.common.Futures;
+import io.homeward.protocol.cluster.Abandonment;
 import io.homeward.protocol.cluster.AccessKey;
+import io.homeward.protocol.cluster.BucketSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LargeMapTest {
@@ -58,6 +61,26 @@ class LargeMapTest {
     assertThat(cluster.awaitFailure(keys.createKey(TestMaps.ADMIN_KEY))).isNull();
     assertThat(
             cluster.awaitFailure(keys.rotateKey(TestMaps.ADMIN_KEY.getId(), Duration.ofHours(1))))
+        .isNull();
+  }
+
+  @Test
+  void fullMapPermitsTheSettingsOfAFailover() {
+    cluster.scheduler.await(
+        buckets.changeSettings(TestMaps.BUCKET_NAME, BucketSettings.Builder::getStandbyBuilder));
+    fillMap();
+
+    var abandonment = Abandonment.newBuilder();
+    IntStream.range(0, 16).forEach(id -> abandonment.putSequencesBySourceShardId(id, 1L << 51));
+    assertThat(
+            cluster.awaitFailure(
+                buckets.changeSettings(
+                    TestMaps.BUCKET_NAME,
+                    settings ->
+                        settings
+                            .setMinimumNumber(1L << 52)
+                            .getStandbyBuilder()
+                            .setAbandonment(abandonment))))
         .isNull();
   }
 

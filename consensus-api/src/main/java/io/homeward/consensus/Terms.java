@@ -18,6 +18,11 @@ public final class Terms {
     return term >>> ELECTION_BITS;
   }
 
+  /** {@code resumeNumber} is from {@link #getResumeNumber}. */
+  public static boolean followsForcedResume(long resumeNumber) {
+    return getForcedResumeCount(resumeNumber << ELECTION_BITS) > 0;
+  }
+
   public static boolean isLastResumeForced(long term) {
     return getForcedResumeCount(term) > 0 && (int) term >>> ELECTION_BITS == 0;
   }

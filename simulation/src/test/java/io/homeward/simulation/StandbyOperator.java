@@ -128,6 +128,45 @@ record StandbyOperator(SimulatedCluster cluster, String bucketName) {
         .failOver(bucketName, getPrimary().getSettings().getStandby().getId(), /* isMove= */ false);
   }
 
+  /** Like {@link #failOver}, and has the former copy removed. */
+  CompletableFuture<Bucket> moveBucket(String region) {
+    cluster.invariants.keystreams.mayMoveUploads = true;
+    return getProcess(region)
+        .failover()
+        .failOver(bucketName, getPrimary().getSettings().getStandby().getId(), /* isMove= */ true);
+  }
+
+  /** Sends one step of a forced failover to the first node of the standby's region. */
+  CompletableFuture<Bucket> requestForcedFailover() {
+    Bucket standby = Standbys.getStandby(getPrimary());
+    return getProcess(standby.getHomeRegion())
+        .failover()
+        .forceFailover(bucketName, standby.getId());
+  }
+
+  /** Repeats that step until the standby serves. */
+  void forceFailover() {
+    Bucket standby = Standbys.getStandby(getPrimary());
+    cluster.waitUntil(
+        "the promotion",
+        () -> {
+          if (getPrimary().getId() != standby.getId()) {
+            requestForcedFailover();
+          }
+          return getPrimary().getId() == standby.getId();
+        });
+    cluster.await(
+        getProcess(standby.getHomeRegion())
+            .failover()
+            .failOver(bucketName, standby.getId(), /* isMove= */ false));
+  }
+
+  /** Resumes the shards of {@code region} with all their commits. */
+  void cutPower(String region) {
+    resumeHome(region, SimulatedNode.DiskState.CURRENT, Map.of());
+    cluster.timeline.runFor(Duration.ofSeconds(10));
+  }
+
   /** Lists or recovers the former primary's lost writes on {@code process}, as "key KIND". */
   CompletableFuture<List<String>> readLostWrites(
       SimulatedNode.NodeProcess process, boolean recovers) {

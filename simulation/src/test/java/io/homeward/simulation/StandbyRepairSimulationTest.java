@@ -1,10 +1,13 @@
 package io.homeward.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.protocol.index.LookupResult;
+import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.shard.api.ExtentRows;
 import java.time.Duration;
@@ -77,6 +80,71 @@ class StandbyRepairSimulationTest {
     waitForRepair("sin");
     cluster.await(operator.failOver("sin"));
     readObjects();
+  }
+
+  @Test
+  void repairsAFormerPrimaryWhoseHomeHasSearchedForAnotherStandby() {
+    cluster.invariants.isBucketMoving = true;
+    var other = new StandbyOperator(cluster, TestMaps.BUCKET_NAME + "-usw");
+    cluster.await(other.addStandby("sin"));
+    loseBytesOfPrimary();
+    cluster.await(operator.failOver("fra"));
+    operator.waitForCatchUp();
+
+    cluster.timeline.runFor(Duration.ofSeconds(5));
+    operator.waitForCatchUp();
+    cluster.await(operator.moveBucket("sin"));
+    cluster.waitUntil("the end of the move", () -> !Standbys.hasStandby(operator.getPrimary()));
+    readObjects();
+  }
+
+  @Test
+  void keepsAStandbyThatHasBytesWhichThePrimaryHasLost() {
+    loseBytesOfPrimary();
+
+    assertThatThrownBy(() -> cluster.await(operator.removeStandby()))
+        .hasMessageContaining("it has lost the bytes of keys=[ciphertext, large, plaintext]");
+  }
+
+  @Test
+  void refusesAFailoverToAStandbyThatHasLostBytes() {
+    cluster.dropRules.add(
+        message ->
+            message.body() instanceof ShardRequest request
+                && request.getQuery().getStandby().hasExportVersions());
+    emptyDisks("fra");
+    cluster.waitUntil("the loss", () -> countLostExtents("fra") > 0);
+    cluster.timeline.runFor(Duration.ofSeconds(15));
+
+    assertThatThrownBy(() -> cluster.await(operator.failOver("fra")))
+        .hasMessageContaining("only --accept-data-loss lets it take over");
+  }
+
+  @Test
+  void keepsTheFormerCopyOfAMovedBucketThatLosesBytes() {
+    cluster.invariants.isBucketMoving = true;
+    cluster.timeline.runFor(Duration.ofSeconds(30));
+    // The move cannot end before the former home has a batch.
+    cluster.dropRules.add(
+        message ->
+            message.body() instanceof ShardRequest request
+                && request.getCommand().getStandby().getBatch().getFollowsFailover());
+    cluster.await(operator.moveBucket("fra"));
+    emptyDisks("fra");
+    cluster.waitUntil("the loss", () -> countLostExtents("fra") > 0);
+    cluster.dropRules.removeLast();
+    cluster.timeline.runFor(Duration.ofSeconds(30));
+
+    assertThat(Standbys.hasStandby(operator.getPrimary())).isTrue();
+    cluster.await(operator.failOver("sin"));
+    readObjects();
+  }
+
+  private void loseBytesOfPrimary() {
+    cluster.timeline.runFor(Duration.ofSeconds(30));
+    emptyDisks("sin");
+    cluster.waitUntil("the loss", () -> countLostExtents("sin") > 0);
+    cluster.timeline.runFor(Duration.ofSeconds(30));
   }
 
   private void emptyDisks(String region) {

@@ -2,6 +2,7 @@ package io.homeward.cli.admin;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.HashMultiset;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminJson;
 import io.homeward.operations.api.AdminMessages.BucketName;
@@ -124,21 +125,30 @@ final class StandbyCommands {
 
     @Override
     void run(AdminClient client, PrintWriter output) throws IOException {
-      long unreadableCount = 0;
+      var states = HashMultiset.<String>create();
       String cursor = "";
       do {
         StandbyStatus.LostWritePage page =
             client.call(getMethod(), new StandbyStatus.LostWriteRequest(bucket, prefix, cursor));
         for (StandbyStatus.LostWrite write : page.writes()) {
           output.println(AdminJson.MAPPER.writeValueAsString(write));
-          unreadableCount += write.state().equals("UNREADABLE") ? 1 : 0;
+          states.add(write.state());
         }
         cursor = page.nextCursor();
       } while (!cursor.isEmpty());
       checkState(
-          unreadableCount == 0,
+          !states.contains("UNREADABLE"),
           "The former primary has lost the bytes of versionCount=%s",
-          unreadableCount);
+          states.count("UNREADABLE"));
+      checkState(
+          !states.contains("CONFLICT"),
+          "versionCount=%s cannot be recovered, since their numbers are not below those of later writes",
+          states.count("CONFLICT"));
+      if (states.contains("UNKNOWN")) {
+        printNotice(
+            "The former primary lacks versionCount=%d, but may have been rolled back, so no client need have deleted them. Keep them."
+                .formatted(states.count("UNKNOWN")));
+      }
     }
   }
 

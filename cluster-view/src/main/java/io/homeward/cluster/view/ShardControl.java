@@ -3,6 +3,9 @@ package io.homeward.cluster.view;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.RecentRevocations;
+import io.homeward.protocol.index.CopyState;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -39,4 +42,18 @@ public interface ShardControl {
 
   /** Asks all shards of both homes about the standby of {@code primary}. It never fails. */
   CompletableFuture<StandbyProgress> inspectStandby(Bucket primary);
+
+  /** Returns what the shard has of a primary or standby. Needs feature version 5. */
+  CompletableFuture<CopyState> inspectCopy(int shardId, long bucketId);
+
+  /** Returns the copies that have missed a failover or await bytes. Needs feature version 5. */
+  CompletableFuture<List<Long>> listIncompleteCopies(int shardId);
+
+  /**
+   * Returns why {@code copy} may lack readable bytes, apart from those that it awaits. An empty
+   * result proves that it has them. It never fails.
+   *
+   * @param mayHaveLostCommits also searches the home for rows whose bytes have been released
+   */
+  CompletableFuture<Optional<String>> findByteGaps(Bucket copy, boolean mayHaveLostCommits);
 }

@@ -14,5 +14,7 @@ public enum StandbyState {
   STALLED,
   /** A backfill runs, or the sweep that follows a repeated one. */
   SEEDING,
+  /** It has the rows, but is still searching them for bytes that its home has lost. */
+  REPAIRING,
   FOLLOWING
 }

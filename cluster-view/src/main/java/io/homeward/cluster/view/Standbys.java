@@ -4,8 +4,10 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketOrBuilder;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.BucketSettingsOrBuilder;
+import io.homeward.protocol.cluster.DeletedBucket;
 import io.homeward.protocol.cluster.StandbyBucket;
 import io.homeward.protocol.cluster.Subscriber;
+import io.homeward.protocol.index.LoggedRole;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -49,8 +51,9 @@ public final class Standbys {
         BucketSettings.newBuilder()
             .setGeneration(primary.getGeneration())
             .setVersioning(primary.getVersioning())
+            .setFailoverGeneration(primary.getFailoverGeneration())
             .setIsStandby(true);
-    if (primary.getStandby().hasAbandonment()) {
+    if (primary.getStandby().getAbandonment().hasSubscriber()) {
       settings.addSubscribers(primary.getStandby().getAbandonment().getSubscriber());
     }
     return settings.build();
@@ -91,6 +94,29 @@ public final class Standbys {
   public static long createStandbyId(long primaryId, RandomGenerator random) {
     return (long) random.nextInt(1, Integer.MAX_VALUE) << Integer.SIZE
         | Integer.toUnsignedLong((int) primaryId);
+  }
+
+  /** Returns whether {@code removed} was a standby, or a former primary, of {@code primary}. */
+  public static boolean isFormerCopy(DeletedBucket removed, Bucket primary) {
+    return removed.getWasStandby()
+        && isSameBucket(removed.getId(), primary.getId())
+        && (removed.getNameHash() == 0 || removed.getNameHash() == primary.getName().hashCode());
+  }
+
+  /**
+   * Returns whether a shard with {@code role} had its part in the last failover of {@code primary}.
+   */
+  public static boolean isConfirmed(LoggedRole role, Bucket primary) {
+    return !role.hasMissedFailover()
+        && !role.getIsStandby()
+        && role.getGeneration() >= primary.getSettings().getFailoverGeneration();
+  }
+
+  /** Removes the standby's subscriber. */
+  public static BucketSettings.Builder removeSubscriber(BucketSettings.Builder settings) {
+    List<Subscriber> others =
+        settings.getSubscribersList().stream().filter(each -> !each.hasStandbyBucketId()).toList();
+    return settings.clearSubscribers().addAllSubscribers(others);
   }
 
   /** Returns the attachment of the standby's subscriber, or 0. */

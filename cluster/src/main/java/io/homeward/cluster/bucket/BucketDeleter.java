@@ -13,6 +13,7 @@ import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketDeletion;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.DeletedBucket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -35,8 +36,6 @@ public final class BucketDeleter {
   private record Proposal(Outcome outcome, long latestDateMillis) {
     static final Proposal ABORT = new Proposal(Outcome.ABORTED, 0);
   }
-
-  static final int MAX_DELETED_BUCKET_COUNT = 1024;
 
   private final ClusterView view;
   private final MapUpdater updater;
@@ -162,22 +161,16 @@ public final class BucketDeleter {
     return proposed;
   }
 
-  static void evictOldestRecordIfFull(ClusterMap.Builder map) {
-    if (map.getDeletedBucketsCount() >= MAX_DELETED_BUCKET_COUNT) {
-      map.setEvictedDateMillis(
-          Math.max(map.getEvictedDateMillis(), map.getDeletedBuckets(0).getLatestDateMillis()));
-      map.removeDeletedBuckets(0);
-    }
-  }
-
   private static void recordDeletion(ClusterMap.Builder map, Bucket bucket, long latestDateMillis) {
-    evictOldestRecordIfFull(map);
-    map.addDeletedBucketsBuilder()
-        .setId(bucket.getId())
-        .setNameHash(bucket.getName().hashCode())
-        .setLatestDateMillis(Math.max(latestDateMillis, bucket.getMinimumDateMillis()))
-        .setHomeRegion(bucket.getHomeRegion())
-        .setAttempt(bucket.getDeletion().getAttempt());
+    DeletionRecords.addRecord(
+        map,
+        DeletedBucket.newBuilder()
+            .setId(bucket.getId())
+            .setNameHash(bucket.getName().hashCode())
+            .setLatestDateMillis(Math.max(latestDateMillis, bucket.getMinimumDateMillis()))
+            .setHomeRegion(bucket.getHomeRegion())
+            .setAttempt(bucket.getDeletion().getAttempt())
+            .build());
   }
 
   private CompletableFuture<?> reopenBucket(Bucket bucket) {

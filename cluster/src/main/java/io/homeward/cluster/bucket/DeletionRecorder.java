@@ -69,8 +69,9 @@ public final class DeletionRecorder {
             .map(Bucket::getId)
             .collect(toSet());
     return stored.getBucketsList().stream()
+        .flatMap(Standbys::streamCopies)
         .filter(bucket -> !liveIds.contains(bucket.getId()))
-        .limit(BucketDeleter.MAX_DELETED_BUCKET_COUNT)
+        .limit(DeletionRecords.MAX_RECORD_COUNT)
         .toList();
   }
 
@@ -85,19 +86,34 @@ public final class DeletionRecorder {
         .filter(record -> !deletedIds.contains(record.getId()))
         .forEach(map::addDeletedBuckets);
     for (Bucket bucket : deleted) {
-      BucketDeleter.evictOldestRecordIfFull(map);
-      map.addDeletedBuckets(
+      DeletedBucket existing =
           current.getDeletedBucketsList().stream()
               .filter(record -> record.getId() == bucket.getId())
               .findFirst()
-              .orElseGet(
-                  () ->
-                      DeletedBucket.newBuilder()
-                          .setId(bucket.getId())
-                          .setHomeRegion(bucket.getHomeRegion())
-                          .setAttempt(map.getVersion())
-                          .build()));
+              .orElse(null);
+      if (existing != null) {
+        DeletionRecords.addRecord(map, existing);
+      } else if (livesElsewhere(current, bucket)) {
+        StandbyService.recordRemoval(
+            map, bucket, bucket.getId(), bucket.getHomeRegion(), /* acceptsLoss= */ false);
+      } else {
+        DeletionRecords.addRecord(
+            map,
+            DeletedBucket.newBuilder()
+                .setId(bucket.getId())
+                .setHomeRegion(bucket.getHomeRegion())
+                .setAttempt(map.getVersion())
+                .build());
+      }
     }
     return map;
+  }
+
+  private static boolean livesElsewhere(ClusterMap map, Bucket copy) {
+    return map.getBucketsList().stream()
+        .anyMatch(
+            bucket ->
+                bucket.getName().equals(copy.getName())
+                    && Standbys.isSameBucket(bucket.getId(), copy.getId()));
   }
 }

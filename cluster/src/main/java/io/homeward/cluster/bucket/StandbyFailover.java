@@ -3,11 +3,14 @@ package io.homeward.cluster.bucket;
 import static io.homeward.cluster.map.MapEntries.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.primitives.Longs;
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.map.LeaseProtocol;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.BucketLease;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.HomeNumbers;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.cluster.view.StandbyProgress;
 import io.homeward.cluster.view.StandbyProgress.Handover;
@@ -20,11 +23,13 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketOrBuilder;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.ClusterMapOrBuilder;
 import io.homeward.protocol.cluster.StandbyBucket;
 import io.homeward.protocol.cluster.Subscriber;
 import io.homeward.protocol.index.StandbyCheckpoint;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -55,8 +60,14 @@ public final class StandbyFailover {
   /** About one batch, which a standby that keeps up takes within that timeout. */
   private static final long MAX_QUEUED_CHANGE_COUNT = 2048;
 
-  /** Exceeds the numbers that the primary can have used unseen, also in a few resumes. */
+  /** Exceeds the numbers that the primary's home can have used since the map's leader asked it. */
   private static final long LOST_NUMBER_COUNT = 1L << 51;
+
+  /** Leaves room for a thousand resumes below the largest version number. */
+  private static final long MAX_MINIMUM_NUMBER = Long.MAX_VALUE - (1L << 58);
+
+  /** S3 refuses a request from a clock that is further ahead. */
+  private static final Duration MAX_DATE_LEAD = Duration.ofMinutes(15);
 
   private final ClusterView view;
   private final MapUpdater updater;
@@ -135,9 +146,13 @@ public final class StandbyFailover {
     if (getAttempt(bucket) == 0) {
       return completedFuture(bucket);
     }
-    boolean isForced = bucket.getSettings().getStandby().getIsFailoverForced();
-    // An operator who has removed the primary's region has confirmed that it is stopped for good.
-    boolean awaitsLeases = isForced && !view.getSnapshot().isRegionLost(bucket.getHomeRegion());
+    StandbyBucket standby = bucket.getSettings().getStandby();
+    boolean isForced = standby.getIsFailoverForced();
+    // A removed region may still run, so only a primary without a lease is taken for stopped.
+    boolean awaitsLeases =
+        isForced
+            && (standby.getLeaseAttachment() != 0
+                || !view.getSnapshot().isRegionLost(bucket.getHomeRegion()));
     var handover = new CompletableFuture<Optional<Handover>>();
     scheduler.execute(
         () -> {
@@ -147,7 +162,7 @@ public final class StandbyFailover {
             scheduler.schedule(HANDOVER_TIMEOUT, () -> handover.complete(Optional.empty()));
           }
           // The first inspection asks the standby's shards while these travel.
-          sendSettings(bucket);
+          Standbys.streamCopies(bucket).forEach(this::sendSettings);
           pollHandover(bucket, handover);
         });
     return handover
@@ -158,7 +173,8 @@ public final class StandbyFailover {
                         .thenCompose(
                             progress ->
                                 endAttempt(
-                                    bucket, (_, current) -> abandonPrimary(current, progress)))
+                                    bucket,
+                                    (map, current) -> abandonPrimary(map, current, progress)))
                     : endAttempt(
                         bucket,
                         (map, current) ->
@@ -197,7 +213,19 @@ public final class StandbyFailover {
                   progress.queuedChangeCount() <= MAX_QUEUED_CHANGE_COUNT,
                   Reason.UNAVAILABLE,
                   "The standby of bucket=%s is too far behind".formatted(bucket.getName()));
-            });
+            })
+        // The standby's own search has covered its lost commits.
+        .thenCompose(
+            _ ->
+                shardControl.findByteGaps(
+                    Standbys.getStandby(bucket), /* mayHaveLostCommits= */ false))
+        .thenAccept(
+            gaps ->
+                require(
+                    gaps.isEmpty(),
+                    Reason.UNAVAILABLE,
+                    "The standby of bucket=%s may lack bytes, so only --accept-data-loss lets it take over: %s"
+                        .formatted(bucket.getName(), gaps.orElse(""))));
   }
 
   /** Joins an attempt that runs. */
@@ -255,13 +283,16 @@ public final class StandbyFailover {
     }
   }
 
-  /** Repeats the inspection until the standby answers, the attempt ends or the deadline passes. */
+  /**
+   * Repeats the inspection until the standby has logged the attempt, that ends or the deadline
+   * passes.
+   */
   private CompletableFuture<StandbyProgress> awaitStandby(Bucket bucket, long deadlineNanos) {
     return shardControl
         .inspectStandby(bucket)
         .thenCompose(
             progress ->
-                progress.state() != StandbyState.UNREACHABLE
+                progress.hasLoggedAttempt()
                         || hasEnded(bucket)
                         || scheduler.getNanoTime() - deadlineNanos >= 0
                     ? completedFuture(progress)
@@ -292,11 +323,29 @@ public final class StandbyFailover {
                     ? "is not fully seeded"
                     : "has no lease on its primary, which needs index nodes in three regions",
                 bucket.getHomeRegion()));
+    require(
+        computeMinimumNumber(view.getSnapshot().getMap(), bucket, progress).isPresent(),
+        Reason.LIMIT_EXCEEDED,
+        "Forced failovers have used up the version numbers of region=%s"
+            .formatted(bucket.getHomeRegion()));
+  }
+
+  /** Returns a number above all that the primary can have used, unless none is left. */
+  private static OptionalLong computeMinimumNumber(
+      ClusterMapOrBuilder map, BucketOrBuilder bucket, StandbyProgress progress) {
+    long reachedNumber =
+        Longs.max(
+            progress.highestNumber(),
+            bucket.getSettings().getMinimumNumber(),
+            HomeNumbers.getReachedNumber(map, bucket.getHomeRegion()));
+    return reachedNumber <= MAX_MINIMUM_NUMBER - LOST_NUMBER_COUNT
+        ? OptionalLong.of(reachedNumber + LOST_NUMBER_COUNT)
+        : OptionalLong.empty();
   }
 
   private boolean canReplacePrimary(BucketOrBuilder bucket, StandbyProgress progress) {
     long leaseAttachment = bucket.getSettings().getStandby().getLeaseAttachment();
-    return progress.state() != StandbyState.UNREACHABLE
+    return progress.hasLoggedAttempt()
         && (view.getSnapshot().isRegionLost(bucket.getHomeRegion())
             || (leaseAttachment != 0
                 && progress
@@ -331,14 +380,16 @@ public final class StandbyFailover {
 
   private void handOver(ClusterMap.Builder map, Bucket.Builder bucket, Handover handover) {
     boolean isMove = bucket.getSettings().getStandby().getIsMoveTarget();
-    swapHomes(bucket, handover).setIsLeaving(isMove);
+    swapHomes(map, bucket, handover).setIsLeaving(isMove);
     StandbyService.attachStandby(bucket.getSettingsBuilder(), map);
     // Both homes have the same rows.
     bucket.getSettingsBuilder().getSubscribersBuilderList().getLast().clearRequestsBackfill();
   }
 
-  private void abandonPrimary(Bucket.Builder bucket, StandbyProgress progress) {
-    if (!canReplacePrimary(bucket, progress)) {
+  private void abandonPrimary(
+      ClusterMap.Builder map, Bucket.Builder bucket, StandbyProgress progress) {
+    OptionalLong nextNumber = computeMinimumNumber(map, bucket, progress);
+    if (!canReplacePrimary(bucket, progress) || nextNumber.isEmpty()) {
       reopenPrimary(bucket);
       return;
     }
@@ -350,16 +401,19 @@ public final class StandbyFailover {
     bucket.getSettings().getSubscribersList().stream()
         .filter(Subscriber::hasStandbyBucketId)
         .forEach(abandonment::setSubscriber);
-    long nextNumber =
-        Math.max(progress.highestSequence(), bucket.getSettings().getMinimumNumber())
-            + LOST_NUMBER_COUNT;
+    if (map.getFeatureVersion() >= FeatureVersion.V5) {
+      abandonment.addAllSnapshots(progress.snapshots()).setHasDisjointNumbers(true);
+    }
     Set<Long> backfillingIds =
         findUnfinishedBackfills(
             bucket.getSettings(),
             progress.checkpoint().orElse(StandbyCheckpoint.getDefaultInstance()));
-    swapHomes(bucket, new Handover(nextNumber, scheduler.getEpochMillis(), backfillingIds))
+    swapHomes(
+            map,
+            bucket,
+            new Handover(nextNumber.getAsLong(), scheduler.getEpochMillis(), backfillingIds))
         .setAbandonment(abandonment);
-    StandbyService.removeSubscriber(bucket.getSettingsBuilder());
+    Standbys.removeSubscriber(bucket.getSettingsBuilder());
   }
 
   /** Returns the subscribers with a backfill that {@code checkpoint} does not show as delivered. */
@@ -379,9 +433,16 @@ public final class StandbyFailover {
   }
 
   /** Returns the former primary. */
-  private StandbyBucket.Builder swapHomes(Bucket.Builder bucket, Handover handover) {
+  private StandbyBucket.Builder swapHomes(
+      ClusterMap.Builder map, Bucket.Builder bucket, Handover handover) {
     StandbyBucket promoted = bucket.getSettings().getStandby();
     BucketSettings.Builder settings = bucket.getSettingsBuilder();
+    // Without a record, the former home's next bucket would start above this one's new numbers.
+    HomeNumbers.recordNumber(map, bucket.getHomeRegion(), 0);
+    HomeNumbers.recordNumber(map, promoted.getHomeRegion(), handover.nextNumber());
+    if (map.getFeatureVersion() >= FeatureVersion.V5) {
+      settings.setFailoverGeneration(promoted.getFailoverAttempt());
+    }
     settings
         .setMinimumNumber(handover.nextNumber())
         .setStandby(
@@ -394,8 +455,11 @@ public final class StandbyFailover {
                 each.setRequestsBackfill(
                     handover.backfillingSubscriberIds().contains(each.getId())));
     // The standby has not seen the versions that were replaced between two batches.
-    long maxDateMillis =
-        scheduler.getEpochMillis() + BucketService.MAX_INHERITED_DATE_LEAD.toMillis();
+    long maxDateMillis = scheduler.getEpochMillis() + MAX_DATE_LEAD.toMillis();
+    if (handover.deletedDateMillis() > maxDateMillis) {
+      bucket.setPredecessorDateMillis(
+          Math.max(bucket.getPredecessorDateMillis(), handover.deletedDateMillis()));
+    }
     bucket
         .setId(promoted.getId())
         .setHomeRegion(promoted.getHomeRegion())

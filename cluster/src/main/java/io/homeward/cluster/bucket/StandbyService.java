@@ -8,6 +8,7 @@ import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.HomeNumbers;
 import io.homeward.cluster.view.MapSpread;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.cluster.view.StandbyProgress;
@@ -18,11 +19,15 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketOrBuilder;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.DeletedBucket;
 import io.homeward.protocol.cluster.Role;
-import io.homeward.protocol.cluster.Subscriber;
+import io.homeward.protocol.cluster.StandbyBucket;
+import io.homeward.protocol.index.LoggedRole;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -36,10 +41,14 @@ import org.slf4j.LoggerFactory;
 public final class StandbyService {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyService.class);
 
+  /** A proof that has failed may have scanned a whole home. */
+  private static final int PROOF_RETRY_ROUND_COUNT = 10;
+
   private final ClusterView view;
   private final MapUpdater updater;
   private final ShardControl shardControl;
   private final RandomGenerator random;
+  private final Map<Long, Integer> skippedRoundCountsByStandbyId = new ConcurrentHashMap<>();
 
   public StandbyService(
       ClusterView view, MapUpdater updater, ShardControl shardControl, RandomGenerator random) {
@@ -65,12 +74,7 @@ public final class StandbyService {
             return;
           }
           checkNewStandby(new ClusterSnapshot(map.build()), bucket.build(), region);
-          bucket
-              .getSettingsBuilder()
-              .getStandbyBuilder()
-              .setId(Standbys.createStandbyId(bucket.getId(), random))
-              .setHomeRegion(region);
-          attachStandby(bucket.getSettingsBuilder(), map);
+          createStandby(map, bucket, region);
         });
   }
 
@@ -84,11 +88,19 @@ public final class StandbyService {
         .thenCompose(
             primary ->
                 acceptsLoss
-                    ? deleteStandby(primary)
+                    ? deleteStandby(primary, /* acceptsLoss= */ true)
                     : shardControl
                         .inspectStandby(primary)
-                        .thenAccept(progress -> checkRemoval(primary, progress))
-                        .thenCompose(_ -> deleteStandby(primary)));
+                        .thenCompose(progress -> findRemovalRisk(primary, progress))
+                        .thenCompose(
+                            risk -> {
+                              require(
+                                  risk.isEmpty(),
+                                  Reason.INVALID_ARGUMENT,
+                                  "The standby of bucket=%s may hold the only copy of some objects, because %s. Wait, or confirm with --accept-data-loss"
+                                      .formatted(name, risk.orElse("")));
+                              return deleteStandby(primary, /* acceptsLoss= */ false);
+                            }));
   }
 
   /**
@@ -106,47 +118,106 @@ public final class StandbyService {
                         _ ->
                             changeIfUnchanged(
                                 primary,
-                                (map, bucket) -> {
-                                  attachStandby(bucket.getSettingsBuilder(), map);
-                                  if (acceptsLoss) {
-                                    bucket
-                                        .getSettingsBuilder()
-                                        .getStandbyBuilder()
-                                        .clearAbandonment()
-                                        .setConsentedAttachment(map.getVersion());
-                                  }
-                                })));
+                                (map, bucket) -> restartSeeding(map, bucket, acceptsLoss))));
   }
 
   /**
-   * Seeds a detached standby again, and removes the former home of a bucket that has moved. The
-   * map's leader calls it repeatedly, for each bucket with a standby.
+   * Seeds a detached standby again, removes the former home of a bucket that has moved, and records
+   * leaps of the primary's numbers. The map's leader calls it repeatedly, for each bucket with a
+   * standby.
    */
   public CompletableFuture<?> maintainStandby(Bucket primary) {
-    long attachment = Standbys.getAttachment(primary.getSettings());
     return shardControl
         .inspectStandby(primary)
         .thenCompose(
-            progress -> {
-              if (primary.getSettings().getStandby().getIsLeaving()
-                  && progress.state() == StandbyState.FOLLOWING
-                  && progress.primaryAwaitedBytes().equals(Optional.of(0L))) {
-                LOG.info(
-                    "All bytes of bucket={} have moved to region={}",
+            progress ->
+                recordNumber(primary.getHomeRegion(), progress.highestNumber())
+                    .thenCompose(_ -> advanceStandby(primary, progress)));
+  }
+
+  private CompletableFuture<?> advanceStandby(Bucket primary, StandbyProgress progress) {
+    if (primary.getSettings().getStandby().getIsLeaving()
+        && progress.state() == StandbyState.FOLLOWING
+        && progress.primaryAwaitedBytes().equals(Optional.of(0L))) {
+      return finishMove(primary, progress);
+    }
+    if (progress.state() != StandbyState.DETACHED
+        || progress.attachment() != Standbys.getAttachment(primary.getSettings())) {
+      return completedFuture(primary);
+    }
+    LOG.warn(
+        "The standby of bucket={} lacks changes, and gets another backfill", primary.getName());
+    return changeIfUnchanged(
+        primary, (map, bucket) -> attachStandby(bucket.getSettingsBuilder(), map));
+  }
+
+  private CompletableFuture<Bucket> finishMove(Bucket primary, StandbyProgress progress) {
+    long standbyId = primary.getSettings().getStandby().getId();
+    if (skippedRoundCountsByStandbyId.computeIfPresent(
+            standbyId, (_, count) -> count < PROOF_RETRY_ROUND_COUNT ? count + 1 : null)
+        != null) {
+      return completedFuture(primary);
+    }
+    return findRemovalRisk(primary, progress)
+        .thenCompose(
+            risk -> {
+              if (risk.isPresent()) {
+                LOG.warn(
+                    "The former home of bucket={} keeps its copy, because {}",
                     primary.getName(),
-                    primary.getHomeRegion());
-                return deleteStandby(primary);
-              }
-              if (progress.state() != StandbyState.DETACHED
-                  || progress.attachment() != attachment) {
+                    risk.get());
+                skippedRoundCountsByStandbyId.put(standbyId, 0);
                 return completedFuture(primary);
               }
-              LOG.warn(
-                  "The standby of bucket={} lacks changes, and gets another backfill",
-                  primary.getName());
-              return changeIfUnchanged(
-                  primary, (map, bucket) -> attachStandby(bucket.getSettingsBuilder(), map));
+              LOG.info(
+                  "All bytes of bucket={} have moved to region={}",
+                  primary.getName(),
+                  primary.getHomeRegion());
+              return deleteStandby(primary, /* acceptsLoss= */ false);
             });
+  }
+
+  /** A standby hears of its primary's numbers only with a change, so it misses most resumes. */
+  private CompletableFuture<?> recordNumber(String region, long number) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    if (snapshot.featureVersion() < FeatureVersion.V5
+        || number - HomeNumbers.getReachedNumber(snapshot.getMap(), region)
+            < HomeNumbers.MIN_SKIP) {
+      return completedFuture(null);
+    }
+    return updater.updateMap(
+        map -> {
+          HomeNumbers.recordNumber(map, region, number);
+          return map;
+        });
+  }
+
+  private void createStandby(ClusterMap.Builder map, Bucket.Builder bucket, String region) {
+    bucket
+        .getSettingsBuilder()
+        .setStandby(
+            StandbyBucket.newBuilder()
+                .setId(Standbys.createStandbyId(bucket.getId(), random))
+                .setHomeRegion(region));
+    attachStandby(bucket.getSettingsBuilder(), map);
+  }
+
+  private void restartSeeding(ClusterMap.Builder map, Bucket.Builder bucket, boolean acceptsLoss) {
+    StandbyBucket standby = bucket.getSettings().getStandby();
+    if (standby.hasAbandonment() && !standby.getAbandonment().getHasDisjointNumbers()) {
+      // It would keep the bytes of a write of its own that has the number of one in the primary.
+      recordRemoval(map, bucket, standby.getId(), standby.getHomeRegion(), acceptsLoss);
+      createStandby(map, bucket, standby.getHomeRegion());
+      return;
+    }
+    attachStandby(bucket.getSettingsBuilder(), map);
+    if (acceptsLoss) {
+      bucket
+          .getSettingsBuilder()
+          .getStandbyBuilder()
+          .clearAbandonment()
+          .setConsentedAttachment(map.getVersion());
+    }
   }
 
   private CompletableFuture<Bucket> findPrimary(String name) {
@@ -160,62 +231,102 @@ public final class StandbyService {
             });
   }
 
-  /** A former primary frees the ranges that it has held once it follows the new one. */
+  /**
+   * A former primary frees the ranges that it has held once it follows the new one. So does a
+   * primary that meets another attachment only after a forced failover.
+   */
   private CompletableFuture<Void> checkResync(Bucket primary, boolean acceptsLoss) {
-    if (!primary.getSettings().getStandby().hasAbandonment()) {
-      return completedFuture(null);
-    }
+    boolean isAbandoned = primary.getSettings().getStandby().hasAbandonment();
     require(
-        acceptsLoss,
+        acceptsLoss || !isAbandoned,
         Reason.INVALID_ARGUMENT,
         "The former primary of bucket=%s may have writes that the new one lacks; `homeward bucket standby lost-writes` lists them. Confirm with --accept-data-loss"
             .formatted(primary.getName()));
     return shardControl
         .inspectStandby(primary)
         .thenAccept(
-            progress ->
-                require(
-                    progress.primaryAwaitedBytes().equals(Optional.of(0L)),
-                    Reason.UNAVAILABLE,
-                    "bucket=%s may still await bytes from its former primary. Wait for them, or delete the objects that `homeward lost-keys` lists"
-                        .formatted(primary.getName())));
+            progress -> {
+              Optional<String> doubt = findDoubtAboutRows(primary, progress);
+              require(
+                  doubt.isEmpty(),
+                  Reason.UNAVAILABLE,
+                  "The standby of bucket=%s keeps its rows, because %s"
+                      .formatted(primary.getName(), doubt.orElse("")));
+              require(
+                  !isAbandoned || progress.primaryAwaitedBytes().equals(Optional.of(0L)),
+                  Reason.UNAVAILABLE,
+                  "bucket=%s may still await bytes from its former primary. Wait for them, or delete the objects that `homeward lost-keys` lists"
+                      .formatted(primary.getName()));
+            });
   }
 
-  private static void checkRemoval(Bucket primary, StandbyProgress progress) {
-    String name = primary.getName();
-    String risk =
-        progress.state() == StandbyState.FROZEN
-                || primary.getSettings().getStandby().hasAbandonment()
-            ? "it may have writes that the primary lacks"
-            : progress
-                .primaryAwaitedBytes()
-                .map(
-                    byteCount ->
-                        byteCount == 0
-                            ? ""
-                            : "the primary still awaits %s from it"
-                                .formatted(Units.formatSize(byteCount)))
-                .orElse("the primary does not answer");
-    require(
-        risk.isEmpty(),
-        Reason.INVALID_ARGUMENT,
-        "The standby of bucket=%s may hold the only copy of some objects, because %s. Wait, or confirm with --accept-data-loss"
-            .formatted(name, risk));
+  private static Optional<String> findDoubtAboutRows(Bucket primary, StandbyProgress progress) {
+    if (progress.primaryAwaitedBytes().isEmpty()) {
+      return Optional.of("the primary does not answer");
+    }
+    return progress.sourceRoles().stream().allMatch(role -> Standbys.isConfirmed(role, primary))
+        ? Optional.empty()
+        : Optional.of("the primary's shards lack its last failover");
   }
 
-  private CompletableFuture<Bucket> deleteStandby(Bucket inspected) {
+  /** An empty result proves that the primary has all rows and bytes that the standby has. */
+  private CompletableFuture<Optional<String>> findRemovalRisk(
+      Bucket primary, StandbyProgress progress) {
+    if (progress.state() == StandbyState.FROZEN
+        || primary.getSettings().getStandby().hasAbandonment()) {
+      return completedFuture(Optional.of("it may have writes that the primary lacks"));
+    }
+    Optional<String> doubt = findDoubtAboutRows(primary, progress);
+    if (doubt.isPresent()) {
+      return completedFuture(doubt);
+    }
+    boolean mayHaveLostCommits =
+        progress.sourceRoles().stream().anyMatch(LoggedRole::getHasForcedResume);
+    if (mayHaveLostCommits
+        && (progress.state() == StandbyState.UNREACHABLE
+            || progress.attachment() != Standbys.getAttachment(primary.getSettings()))) {
+      return completedFuture(
+          Optional.of("it cannot be compared with the primary, which may have lost commits"));
+    }
+    long awaitedByteCount = progress.primaryAwaitedBytes().orElseThrow();
+    if (awaitedByteCount > 0) {
+      return completedFuture(
+          Optional.of(
+              "the primary still awaits %s from it".formatted(Units.formatSize(awaitedByteCount))));
+    }
+    return shardControl
+        .findByteGaps(primary, mayHaveLostCommits)
+        .thenApply(gaps -> gaps.map("the primary may lack bytes: %s"::formatted));
+  }
+
+  private CompletableFuture<Bucket> deleteStandby(Bucket inspected, boolean acceptsLoss) {
     return changeIfUnchanged(
         inspected,
         (map, bucket) -> {
           BucketSettings.Builder settings = bucket.getSettingsBuilder();
-          BucketDeleter.evictOldestRecordIfFull(map);
-          map.addDeletedBucketsBuilder()
-              .setId(settings.getStandby().getId())
-              .setHomeRegion(settings.getStandby().getHomeRegion())
-              .setAttempt(map.getVersion())
-              .setWasStandby(true);
-          removeSubscriber(settings.clearStandby()).setGeneration(map.getVersion());
+          StandbyBucket standby = settings.getStandby();
+          recordRemoval(map, bucket, standby.getId(), standby.getHomeRegion(), acceptsLoss);
+          Standbys.removeSubscriber(settings.clearStandby()).setGeneration(map.getVersion());
         });
+  }
+
+  /** Has {@code region} purge the copy {@code copyId} of {@code bucket}. */
+  static void recordRemoval(
+      ClusterMap.Builder map,
+      BucketOrBuilder bucket,
+      long copyId,
+      String region,
+      boolean acceptsLoss) {
+    DeletionRecords.addRecord(
+        map,
+        DeletedBucket.newBuilder()
+            .setId(copyId)
+            .setHomeRegion(region)
+            .setNameHash(bucket.getName().hashCode())
+            .setAttempt(map.getVersion())
+            .setWasStandby(true)
+            .setIsLossAccepted(acceptsLoss && map.getFeatureVersion() >= FeatureVersion.V5)
+            .build());
   }
 
   /** Any failover since {@code inspected} has changed the attachment, or is still running. */
@@ -285,19 +396,13 @@ public final class StandbyService {
       settings.getStandbyBuilder().setLeaseAttachment(mapVersion);
     }
     long standbyId = settings.getStandby().getId();
-    removeSubscriber(settings)
+    Standbys.removeSubscriber(settings)
         .setGeneration(mapVersion)
         .addSubscribersBuilder()
         .setId(standbyId)
         .setStandbyBucketId(standbyId)
         .setAttachment(mapVersion)
         .setRequestsBackfill(true);
-  }
-
-  static BucketSettings.Builder removeSubscriber(BucketSettings.Builder settings) {
-    List<Subscriber> others =
-        settings.getSubscribersList().stream().filter(each -> !each.hasStandbyBucketId()).toList();
-    return settings.clearSubscribers().addAllSubscribers(others);
   }
 
   private CompletableFuture<Bucket> changeBucket(

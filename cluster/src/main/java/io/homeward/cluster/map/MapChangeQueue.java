@@ -3,8 +3,10 @@ package io.homeward.cluster.map;
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.MapReplacement;
 import java.util.ArrayList;
@@ -170,12 +172,22 @@ final class MapChangeQueue {
                       1L
                           + bucket.getCorsXmlBytes().size()
                           + bucket.getPolicyJsonBytes().size()
-                          + bucket.getSettings().toBuilder()
-                              .clearGeneration()
-                              .clearVersioning()
-                              .build()
-                              .getSerializedSize())
+                          + getSettingsSize(bucket.getSettings()))
               .sum();
+    }
+
+    /** A failover must work on a full map, so only the existence of a standby counts. */
+    private static long getSettingsSize(BucketSettings settings) {
+      return (settings.hasStandby() ? 1L : 0L)
+          + Standbys.removeSubscriber(settings.toBuilder())
+              .clearGeneration()
+              .clearVersioning()
+              .clearStandby()
+              .clearMinimumNumber()
+              .clearFailoverGeneration()
+              .clearReconciledVersion()
+              .build()
+              .getSerializedSize();
     }
   }
 }

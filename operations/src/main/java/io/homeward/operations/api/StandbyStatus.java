@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param primary the bucket's home region
  * @param standby the standby's region
- * @param state FOLLOWING, SEEDING, STALLED, DETACHED, FROZEN, UNREACHABLE or PRIMARY_UNREACHABLE
+ * @param state FOLLOWING, REPAIRING, SEEDING, STALLED, DETACHED, FROZEN, UNREACHABLE or
+ *     PRIMARY_UNREACHABLE
  * @param rowLagSeconds the age of the oldest change that the standby may lack
  * @param awaitedBytes the bytes of the standby's rows that it has yet to copy
  * @param primaryAwaitedBytes after a failover, the bytes that the primary has yet to copy
@@ -51,7 +52,8 @@ public record StandbyStatus(
   /**
    * A write that only a former primary has.
    *
-   * @param state RECOVERABLE, SUPERSEDED or DELETION, and after a recovery RECOVERED or UNREADABLE
+   * @param state RECOVERABLE, SUPERSEDED, DELETION, UNKNOWN or CONFLICT, and after a recovery
+   *     RECOVERED or UNREADABLE
    */
   public record LostWrite(
       String key,

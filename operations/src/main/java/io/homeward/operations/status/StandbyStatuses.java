@@ -40,7 +40,7 @@ public final class StandbyStatuses {
                     primary.getName(),
                     primary.getHomeRegion(),
                     primary.getSettings().getStandby().getHomeRegion(),
-                    report.getState().name(),
+                    report.getStateWithBytes().name(),
                     convertToSeconds(report.findRowLagMillis(report.startMillis())),
                     report.findAwaitedByteCount().orElse(null),
                     report.findPrimaryAwaitedByteCount().orElse(null),
@@ -99,7 +99,7 @@ public final class StandbyStatuses {
           Optional.of(
               "takes no changes: %s. If that lasts, run `homeward bucket standby resync %s`, or remove it and add it again."
                   .formatted(status.deliveryError(), status.bucket()));
-      case SEEDING -> Optional.empty();
+      case SEEDING, REPAIRING -> Optional.empty();
       case FOLLOWING ->
           Stream.of(status.rowLagSeconds(), status.byteLagSeconds())
               .filter(seconds -> seconds != null && seconds > MAX_QUIET_LAG_SECONDS)

@@ -1,7 +1,7 @@
 import { createBadge, createElement, showOptionalTable } from "./elements.js";
 import { formatBytes, formatDuration } from "./format.js";
 
-const BADGE_KINDS = { FOLLOWING: "accent", SEEDING: "warning" };
+const BADGE_KINDS = { FOLLOWING: "accent", REPAIRING: "warning", SEEDING: "warning" };
 
 function describeState({ state, primary, standby, primary_awaited_bytes: byteCount }) {
   const note = `${primary} still reads ${formatBytes(byteCount)} from ${standby}`;

@@ -4,7 +4,6 @@ import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.VersioningState;
-import io.homeward.protocol.index.SetBucketSettings;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -21,23 +20,17 @@ final class BucketSettingsTable {
     return settingsByBucketId.computeIfAbsent(bucketId, id -> readSettings(store, id));
   }
 
-  /** Returns whether the settings took effect. */
-  boolean putSettings(KeyValueBatch batch, SetBucketSettings command) {
-    BucketSettings stored = getSettings(batch, command.getBucketId());
-    BucketSettings next = command.getSettings();
-    if (next.getGeneration() <= stored.getGeneration()) {
-      return false;
-    }
+  void putSettings(KeyValueBatch batch, long bucketId, BucketSettings next) {
+    BucketSettings stored = getSettings(batch, bucketId);
     // Invariant: an unversioned bucket has no version rows, so its writes need not read them.
     if (isVersioned(stored) && !isVersioned(next)) {
       next = next.toBuilder().setVersioning(VersioningState.VERSIONING_STATE_SUSPENDED).build();
     }
     if (!next.getLifecycle().equals(stored.getLifecycle())) {
-      Expiries.deleteProgress(batch, command.getBucketId());
+      Expiries.deleteProgress(batch, bucketId);
     }
-    settingsByBucketId.put(command.getBucketId(), next);
-    batch.put(createRowKey(command.getBucketId()), next.toByteArray());
-    return true;
+    settingsByBucketId.put(bucketId, next);
+    batch.put(createRowKey(bucketId), next.toByteArray());
   }
 
   static BucketSettings readSettings(KeyValueReader store, long bucketId) {

@@ -171,14 +171,21 @@ final class Fences {
     }
   }
 
-  /** Mirrors the bucket's settings in a small row, which every query reads. */
-  void followSettings(KeyValueBatch batch, long bucketId, BucketSettings settings) {
-    boolean isFenced = settings.getIsStandby() || settings.getStandby().getFailoverAttempt() != 0;
+  /**
+   * Mirrors the bucket's settings in a small row, which every query reads.
+   *
+   * @param isUnconfirmed the bucket is a primary that {@link MissedFailovers} has marked
+   */
+  void followSettings(
+      KeyValueBatch batch, long bucketId, BucketSettings settings, boolean isUnconfirmed) {
+    boolean isFenced =
+        isUnconfirmed || settings.getIsStandby() || settings.getStandby().getFailoverAttempt() != 0;
     BucketRow stored = readBucketRow(batch, bucketId);
     BucketRow row =
         stored.toBuilder()
             .setIsFenced(isFenced)
             .setMinimumNumber(settings.getMinimumNumber())
+            .setFailoverGeneration(settings.getFailoverGeneration())
             .setNeedsLease(!isFenced && settings.getStandby().getLeaseAttachment() != 0)
             .build();
     if (!row.equals(stored)) {
@@ -222,7 +229,7 @@ final class Fences {
     checkMapVersion(store, readHeader(store), mapVersion, principalId);
     BucketRow bucket = readBucketRow(store, bucketId);
     checkBucketOpen(bucket.getIsClosed());
-    checkNotFenced(bucket.getIsFenced());
+    checkPrimary(bucket.getIsFenced(), bucket.getFailoverGeneration(), mapVersion);
   }
 
   /** Returns whether the bucket is a standby or is failing over, so that no key may change. */
@@ -230,10 +237,19 @@ final class Fences {
     return fencedBucketIds.contains(bucketId);
   }
 
-  static void checkNotFenced(boolean isBucketFenced) {
+  /**
+   * A map from before a failback names this primary too, but may lack withdrawals of access that
+   * only the other home has logged.
+   */
+  static void checkPrimary(boolean isBucketFenced, long failoverGeneration, long mapVersion) {
     if (isBucketFenced) {
       throw new IndexException(
           IndexStatus.INDEX_STATUS_BUCKET_CLOSED, "The bucket is moving to another home");
+    }
+    if (mapVersion < failoverGeneration) {
+      throw new IndexException(
+          IndexStatus.INDEX_STATUS_STALE_MAP,
+          "mapVersion=%d is below failoverGeneration=%d".formatted(mapVersion, failoverGeneration));
     }
   }
 

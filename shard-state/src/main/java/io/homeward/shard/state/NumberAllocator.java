@@ -1,6 +1,7 @@
 package io.homeward.shard.state;
 
 import com.google.common.primitives.Longs;
+import io.homeward.cluster.view.HomeNumbers;
 import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
@@ -9,10 +10,6 @@ import io.homeward.consensus.store.KeyValueReader;
 final class NumberAllocator {
   private static final byte[] COUNTER_KEY = RowKeys.createKey(RowKeys.COUNTER);
   private static final int BITS_PER_FORCED_RESUME = 48;
-  private static final long MIN_SKIP = 1L << 40;
-
-  /** The lost commits may include an earlier resume from the same state. */
-  private static final long MAX_RANDOM_SKIP = 1L << 48;
 
   private long nextNumber = 1;
 
@@ -41,7 +38,7 @@ final class NumberAllocator {
 
   /** Skips the numbers that lost commits may have used. {@code seed} is random. */
   void skipNumbers(KeyValueBatch batch, long seed) {
-    nextNumber += MIN_SKIP + Math.floorMod(seed, MAX_RANDOM_SKIP);
+    nextNumber += HomeNumbers.computeSkip(seed);
     allocateNumber(batch);
   }
 

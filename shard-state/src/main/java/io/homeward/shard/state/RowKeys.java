@@ -100,6 +100,9 @@ final class RowKeys {
   /** Bucket id, subscriber id and number, to a ReleaseRow that waits for the standby. */
   static final byte HELD_RELEASE = 0x33;
 
+  /** Bucket id, to a MissedFailoverRow. */
+  static final byte MISSED_FAILOVER = 0x38;
+
   /** The size of a table byte and one number. */
   static final int PREFIX_SIZE = 1 + Long.BYTES;
 

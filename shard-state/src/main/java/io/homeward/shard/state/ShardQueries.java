@@ -56,7 +56,10 @@ public final class ShardQueries {
         case USAGE -> result.setUsage(UsageCounters.readUsage(store, query.getUsage()));
         case OWNED_RANGES ->
             result.setOwnedRanges(RangeOwnership.listOwnedRanges(store, query.getOwnedRanges()));
-        case EMPTY_BUCKET_ID -> result.setIsBucketEmpty(isEmpty(store, query.getEmptyBucketId()));
+        case EMPTY_BUCKET_ID ->
+            result.setIsBucketEmpty(
+                isEmpty(store, query.getEmptyBucketId())
+                    && !MissedFailovers.isMarked(store, query.getEmptyBucketId()));
         case FIND_KEYS -> result.setFoundKeys(ObjectLookup.findKeys(store, query.getFindKeys()));
         case STANDBY -> result.setStandby(StandbyQueries.runQuery(store, query.getStandby()));
         case ERASURE -> result.setErasure(ErasureBacklog.readBacklog(store, query.getErasure()));
@@ -93,8 +96,12 @@ public final class ShardQueries {
     return Fences.listClosingAttempts(store);
   }
 
+  public static boolean isClosed(KeyValueReader store, long bucketId) {
+    return Fences.isStoredBucketClosed(store, bucketId);
+  }
+
   public static boolean isClosedAndEmpty(KeyValueReader store, long bucketId) {
-    return Fences.isStoredBucketClosed(store, bucketId) && isEmpty(store, bucketId);
+    return isClosed(store, bucketId) && isEmpty(store, bucketId);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.homeward.shard.state;
 
 import com.google.protobuf.Parser;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.store.KeyValueBatch;
@@ -174,7 +175,10 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
         fences.fenceSessionsBelow(batch, command.getMinimumSessionEpoch());
         catalog.expireSessionsBelow(batch, context, command.getMinimumSessionEpoch());
       }
-      case FINISH_RESUME -> fences.finishResume(batch);
+      case FINISH_RESUME -> {
+        numbers.skipTo(batch, command.getMinimumNumber());
+        fences.finishResume(batch);
+      }
       case TRIM_RELEASES -> RangeOwnership.trimReleases(batch, command.getTrimReleases());
       case EXPIRE_UPLOAD_NUMBER -> uploads.deleteUpload(batch, command.getExpireUploadNumber());
       case PURGE_OBJECTS -> {
@@ -205,13 +209,21 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   private void applySettings(KeyValueBatch batch, SetBucketSettings command) {
     long bucketId = command.getBucketId();
     BucketSettings previous = settings.getSettings(batch, bucketId);
-    if (!settings.putSettings(batch, command)) {
+    BucketSettings next = command.getSettings();
+    if (next.getGeneration() <= previous.getGeneration()) {
       return;
     }
-    BucketSettings next = command.getSettings();
+    boolean hadMissedFailover = MissedFailovers.isMarked(batch, bucketId);
+    boolean isUnconfirmed =
+        MissedFailovers.followSettings(batch, bucketId, previous, next) && !next.getIsStandby();
+    // The backfill of an incomplete primary would make the standby destroy its other versions.
+    settings.putSettings(
+        batch,
+        bucketId,
+        isUnconfirmed ? Standbys.removeSubscriber(next.toBuilder()).build() : next);
     numbers.skipTo(batch, next.getMinimumNumber());
-    fences.followSettings(batch, bucketId, next);
-    if (previous.getIsStandby() && !next.getIsStandby()) {
+    fences.followSettings(batch, bucketId, next, isUnconfirmed);
+    if ((previous.getIsStandby() || hadMissedFailover) && !next.getIsStandby() && !isUnconfirmed) {
       StandbyStreams.deleteRow(batch, bucketId);
     }
     changeLog.followSettings(batch, bucketId, previous);
@@ -288,10 +300,11 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     long nowMillis = context.epochMillis();
     var time = new WriteTime(nowMillis, write);
     fences.checkAccess(batch, bucketId, write.getMapVersion(), write.getPrincipalId());
-    boolean isStandbyCopy =
-        write.getPutObject().getAwaitedNumber() != 0
-            && settings.getSettings(batch, bucketId).getIsStandby();
-    Fences.checkNotFenced(fences.isBucketFenced(bucketId) && !isStandbyCopy);
+    BucketSettings bucket = settings.getSettings(batch, bucketId);
+    if (write.getPutObject().getAwaitedNumber() == 0 || !bucket.getIsStandby()) {
+      Fences.checkPrimary(
+          fences.isBucketFenced(bucketId), bucket.getFailoverGeneration(), write.getMapVersion());
+    }
     return switch (write.getMutationCase()) {
       case PUT_OBJECT ->
           write.getPutObject().getAwaitedNumber() != 0

@@ -1,9 +1,15 @@
 package io.homeward.shard.state;
 
+import io.homeward.consensus.Terms;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.StandbyBucket;
 import io.homeward.protocol.cluster.Subscriber;
+import io.homeward.protocol.index.BucketIds;
+import io.homeward.protocol.index.CopyState;
 import io.homeward.protocol.index.ExportedVersions;
+import io.homeward.protocol.index.LoggedRole;
+import io.homeward.protocol.index.MissedFailoverRow;
 import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.SourceShardState;
 import io.homeward.protocol.index.SourceStateRequest;
@@ -30,7 +36,8 @@ final class StandbyQueries {
           result
               .getStandbyStateBuilder()
               .setRow(StandbyStreams.readRow(store, bucketId))
-              .setAwaited(AwaitedBytes.readTotals(store, bucketId));
+              .setAwaited(AwaitedBytes.readTotals(store, bucketId))
+              .setRole(readRole(store, bucketId));
       case SOURCE_STATE ->
           result.setSourceState(readSourceState(store, bucketId, query.getSourceState()));
       case AWAITED_PAGE ->
@@ -39,9 +46,45 @@ final class StandbyQueries {
       case FIND_DIGESTS -> result.setDigests(findDigests(store, query));
       case EXPORT_VERSIONS ->
           result.setExported(exportVersions(store, bucketId, query.getExportVersions()));
+      case COPY_STATE -> result.setCopyState(readCopyState(store, bucketId));
+      case INCOMPLETE_COPIES -> result.setIncompleteCopies(listIncompleteCopies(store));
       case KIND_NOT_SET -> throw new IllegalArgumentException("The query needs a newer release");
     }
     return result.build();
+  }
+
+  private static LoggedRole.Builder readRole(KeyValueReader store, long bucketId) {
+    BucketSettings settings = BucketSettingsTable.readSettings(store, bucketId);
+    LoggedRole.Builder role =
+        LoggedRole.newBuilder()
+            .setGeneration(settings.getGeneration())
+            .setIsStandby(settings.getIsStandby())
+            .setHasForcedResume(
+                Terms.followsForcedResume(Fences.readHeader(store).getResumeNumber()));
+    MissedFailoverRow missed = MissedFailovers.findRow(store, bucketId);
+    return missed == null ? role : role.setMissedFailover(missed);
+  }
+
+  private static CopyState.Builder readCopyState(KeyValueReader store, long bucketId) {
+    return CopyState.newBuilder()
+        .setRole(readRole(store, bucketId))
+        .setHasRows(!ShardQueries.isEmpty(store, bucketId))
+        .setIsClosed(Fences.isStoredBucketClosed(store, bucketId))
+        .setHasStream(StandbyStreams.readRow(store, bucketId).getAttachment() != 0)
+        .setAwaitedByteCount(AwaitedBytes.readTotals(store, bucketId).getByteCount())
+        .setNextNumber(NumberAllocator.readNextNumber(store));
+  }
+
+  private static BucketIds.Builder listIncompleteCopies(KeyValueReader store) {
+    var ids = BucketIds.newBuilder();
+    for (byte table : new byte[] {RowKeys.MISSED_FAILOVER, RowKeys.AWAITED_TOTALS}) {
+      try (var cursor = store.openPrefixCursor(RowKeys.createKey(table))) {
+        for (; cursor.isValid(); cursor.next()) {
+          ids.addIds(RowKeys.getFirstNumber(cursor.getKey()));
+        }
+      }
+    }
+    return ids;
   }
 
   private static SourceShardState readSourceState(
@@ -53,7 +96,8 @@ final class StandbyQueries {
             .setFailoverAttempt(standby.getFailoverAttempt())
             .setNextNumber(NumberAllocator.readNextNumber(store))
             .setDeletedDateMillis(ModificationDates.readBucketMillis(store, bucketId))
-            .setIsDiverged(standby.hasAbandonment());
+            .setIsDiverged(standby.hasAbandonment())
+            .setRole(readRole(store, bucketId));
     ChangeQueues.listSubscriptions(store, bucketId).stream()
         .filter(each -> each.getSubscriber().hasEvents())
         .forEach(each -> describeBackfill(each, state));

@@ -52,7 +52,10 @@ public final class StandbyStreams {
       case BATCH -> {
         StreamPosition position =
             StandbyPositions.getPosition(row, command.getBatch().getSourceShardId());
-        String refusal = findRefusal(row, position, command.getBatch());
+        String refusal =
+            command.getBatch().getFollowsFailover() && MissedFailovers.isMarked(batch, bucketId)
+                ? "The standby has missed the failover, so it needs a backfill"
+                : findRefusal(row, position, command.getBatch());
         if (refusal != null) {
           return CommandResult.newBuilder()
               .setStatus(IndexStatus.INDEX_STATUS_PRECONDITION_FAILED)
@@ -117,6 +120,7 @@ public final class StandbyStreams {
       row.setNeedsSweep(!rows.getFollowsFailover() && !ShardQueries.isEmpty(batch, bucketId))
           .clearSweepCursor()
           .setAttachment(next.getAttachment());
+      MissedFailovers.deleteRow(batch, bucketId);
     }
     row.setSourceShardCount(rows.getSourceShardCount())
         .putPositionsBySourceShardId(rows.getSourceShardId(), next.build());

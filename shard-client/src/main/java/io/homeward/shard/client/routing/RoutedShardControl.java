@@ -1,5 +1,7 @@
 package io.homeward.shard.client.routing;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.cluster.view.StandbyProgress;
 import io.homeward.common.Futures;
@@ -9,10 +11,15 @@ import io.homeward.protocol.cluster.RecentRevocations;
 import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.CopyState;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.SetBucketSettings;
+import io.homeward.shard.client.standby.ByteGapFinder;
+import io.homeward.shard.client.standby.DanglingKeySearch;
 import io.homeward.shard.client.standby.StandbyInspector;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends the requests of the map's leader through a router. */
@@ -61,6 +68,33 @@ record RoutedShardControl(IndexRouter router) implements ShardControl {
             router.getScheduler(), () -> new StandbyInspector(router).inspectStandby(primary))
         .thenApply(
             report -> report.summarize(primary.getSettings().getStandby().getFailoverAttempt()));
+  }
+
+  @Override
+  public CompletableFuture<CopyState> inspectCopy(int shardId, long bucketId) {
+    return Futures.startOn(
+        router.getScheduler(), () -> new StandbyInspector(router).inspectCopy(shardId, bucketId));
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> listIncompleteCopies(int shardId) {
+    return Futures.startOn(
+        router.getScheduler(), () -> new StandbyInspector(router).listIncompleteCopies(shardId));
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> findByteGaps(Bucket copy, boolean mayHaveLostCommits) {
+    return Futures.startOn(router.getScheduler(), () -> new ByteGapFinder(router).findGaps(copy))
+        .thenCompose(
+            gaps -> {
+              if (!gaps.hasOnlyAwaited()) {
+                return completedFuture(Optional.of(gaps.describe()));
+              }
+              return mayHaveLostCommits
+                  ? Futures.startOn(
+                      router.getScheduler(), new DanglingKeySearch(router, copy)::findGap)
+                  : completedFuture(Optional.empty());
+            });
   }
 
   private CompletableFuture<Void> submit(int shardId, Command.Builder command) {

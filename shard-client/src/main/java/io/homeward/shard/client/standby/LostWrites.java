@@ -1,14 +1,20 @@
 package io.homeward.shard.client.standby;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.Standbys;
+import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.cluster.SourceSnapshot;
+import io.homeward.protocol.cluster.StandbyBucket;
+import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.StandbyCommand;
+import io.homeward.protocol.index.StandbyQuery;
 import io.homeward.protocol.index.VersionDigest;
 import io.homeward.protocol.index.VersionRange;
 import io.homeward.protocol.index.VersionRecovery;
@@ -20,6 +26,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -39,6 +46,15 @@ public record LostWrites(
     SUPERSEDED,
     /** It destroyed a version that the bucket still has. A recovery does not repeat that. */
     DELETION,
+    /**
+     * The former primary lacks a version of the bucket, but may have lost the commit that wrote it.
+     */
+    UNKNOWN,
+    /**
+     * Release 0.4.0 gave it a number that is not below those of later writes, which a recovery
+     * would therefore replace.
+     */
+    CONFLICT,
     /** Only in the result of a recovery: the bucket has the version now. */
     RECOVERED,
     /** Only in the result of a recovery: the former primary has lost the version's bytes. */
@@ -91,8 +107,12 @@ public record LostWrites(
                           + HexFormat.of().formatHex(page.getNextCursor().toByteArray());
               return queries
                   .findDigests(scansFormer ? primary : former, candidates)
-                  .thenApply(
-                      found -> new Page(selectLost(candidates, found, scansFormer), nextCursor));
+                  .thenCompose(
+                      found ->
+                          scansFormer
+                              ? completedFuture(selectAdditions(candidates, found))
+                              : selectDeletions(candidates, found))
+                  .thenApply(writes -> new Page(writes, nextCursor));
             });
   }
 
@@ -143,20 +163,92 @@ public record LostWrites(
         : version.getVersion() < settings.getMinimumNumber();
   }
 
-  private static List<LostWrite> selectLost(
-      List<VersionDigest> candidates, List<VersionDigest> found, boolean isInFormer) {
+  /** {@code found} is what the bucket has of the former primary's {@code candidates}. */
+  private List<LostWrite> selectAdditions(
+      List<VersionDigest> candidates, List<VersionDigest> found) {
     List<LostWrite> writes = new ArrayList<>();
     for (int index = 0; index < candidates.size(); index++) {
       VersionDigest version = candidates.get(index);
-      boolean isReplaced =
-          !version.getInfo().getHasVersionId() && found.get(index).getHasNewerNullVersion();
-      // An overwrite in the former primary is listed once, as the version that it added.
-      if (!found.get(index).hasDigest() && (isInFormer || !isReplaced)) {
-        Kind kind = !isInFormer ? Kind.DELETION : isReplaced ? Kind.SUPERSEDED : Kind.RECOVERABLE;
+      if (version.getVersion() >= primary.getSettings().getMinimumNumber()
+          && version.getDigest() != found.get(index).getDigest()) {
+        // The bucket may have another write with the same number.
+        writes.add(new LostWrite(version.getKey(), version.getInfo(), Kind.CONFLICT));
+      } else if (!found.get(index).hasDigest()) {
+        Kind kind = isReplaced(version, found.get(index)) ? Kind.SUPERSEDED : Kind.RECOVERABLE;
         writes.add(new LostWrite(version.getKey(), version.getInfo(), kind));
       }
     }
     return writes;
+  }
+
+  /** {@code found} is what the former primary has of the bucket's {@code candidates}. */
+  private CompletableFuture<List<LostWrite>> selectDeletions(
+      List<VersionDigest> candidates, List<VersionDigest> found) {
+    // An overwrite in the former primary is listed once, as the version that it added.
+    List<VersionDigest> absent =
+        IntStream.range(0, candidates.size())
+            .filter(
+                index ->
+                    !found.get(index).hasDigest()
+                        && !isReplaced(candidates.get(index), found.get(index)))
+            .mapToObj(candidates::get)
+            .toList();
+    return Futures.collectAll(
+            VersionQueries.groupByShard(
+                    router, Standbys.getStandby(primary), absent, VersionDigest::getKey)
+                .entrySet()
+                .stream()
+                .map(
+                    group ->
+                        findRetainedSequence(group.getKey())
+                            .thenApply(sequence -> classifyAbsent(group.getValue(), sequence)))
+                .toList())
+        .thenApply(groups -> groups.stream().flatMap(List::stream).toList());
+  }
+
+  private static List<LostWrite> classifyAbsent(List<VersionDigest> absent, long retainedSequence) {
+    return absent.stream()
+        .map(
+            version ->
+                new LostWrite(
+                    version.getKey(),
+                    version.getInfo(),
+                    version.getVersion() <= retainedSequence ? Kind.DELETION : Kind.UNKNOWN))
+        .toList();
+  }
+
+  /**
+   * Returns the number up to which the log of the former primary's {@code shardId} provably has the
+   * writes of the bucket's versions, or 0.
+   */
+  private CompletableFuture<Long> findRetainedSequence(int shardId) {
+    StandbyBucket former = primary.getSettings().getStandby();
+    List<SourceSnapshot> snapshots =
+        former.getAbandonment().getSnapshotsList().stream()
+            .filter(snapshot -> snapshot.getShardId() == shardId)
+            .toList();
+    var query = StandbyQuery.newBuilder().setBucketId(former.getId());
+    query.getSourceStateBuilder().setSubscriberId(primary.getId());
+    for (SourceSnapshot snapshot : snapshots) {
+      query
+          .getSourceStateBuilder()
+          .addPositionsBuilder()
+          .setAttachment(former.getAbandonment().getSubscriber().getAttachment())
+          .setSnapshotSequence(snapshot.getSequence())
+          .setSnapshotCommit(snapshot.getCommit());
+    }
+    return router
+        .runQuery(shardId, Query.newBuilder().setStandby(query))
+        .thenApply(result -> result.getStandby().getSourceState())
+        .thenApply(
+            state ->
+                state.hasSubscription() && !state.getIsDiverged()
+                    ? snapshots.stream().mapToLong(SourceSnapshot::getSequence).max().orElse(0)
+                    : 0);
+  }
+
+  private static boolean isReplaced(VersionDigest version, VersionDigest found) {
+    return !version.getInfo().getHasVersionId() && found.getHasNewerNullVersion();
   }
 
   private static LostWrite recordOutcome(LostWrite write, Set<VersionRange> skipped) {

@@ -6,6 +6,7 @@ import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.cluster.StandbyBucket;
+import io.homeward.protocol.index.CopyState;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.SourceShardState;
@@ -43,6 +44,18 @@ public record StandbyInspector(IndexRouter router) {
                                   : readStandbyShards(primary))
                               .thenApply(later -> new StandbyReport(startMillis, sources, later)));
             });
+  }
+
+  /** Needs feature version 5. */
+  public CompletableFuture<CopyState> inspectCopy(int shardId, long bucketId) {
+    return runQuery(shardId, StandbyQuery.newBuilder().setBucketId(bucketId).setCopyState(true))
+        .thenApply(StandbyQueryResult::getCopyState);
+  }
+
+  /** Needs feature version 5. */
+  public CompletableFuture<List<Long>> listIncompleteCopies(int shardId) {
+    return runQuery(shardId, StandbyQuery.newBuilder().setIncompleteCopies(true))
+        .thenApply(result -> result.getIncompleteCopies().getIdsList());
   }
 
   private CompletableFuture<List<StandbyShardState>> readStandbyShards(Bucket primary) {

@@ -3,8 +3,10 @@ package io.homeward.shard.client.standby;
 import com.google.common.collect.Maps;
 import io.homeward.cluster.view.StandbyProgress;
 import io.homeward.cluster.view.StandbyState;
+import io.homeward.protocol.cluster.SourceSnapshot;
 import io.homeward.protocol.index.SourceShardState;
 import io.homeward.protocol.index.StandbyCheckpoint;
+import io.homeward.protocol.index.StandbyRow;
 import io.homeward.protocol.index.StandbyShardState;
 import io.homeward.protocol.index.StreamPosition;
 import io.homeward.protocol.index.Subscription;
@@ -34,6 +36,16 @@ public record StandbyReport(
   /** Exceeds the election of a standby shard's leader. */
   private static final long STALL_MILLIS = 5000;
 
+  /** Like {@link #getState}, but {@code FOLLOWING} only if no lost bytes may be uncounted. */
+  public StandbyState getStateWithBytes() {
+    StandbyState state = getState();
+    return state == StandbyState.FOLLOWING
+            && standbyShards.stream().anyMatch(StandbyShardState::getIsRepairing)
+        ? StandbyState.REPAIRING
+        : state;
+  }
+
+  /** Returns the state of the rows. */
   public StandbyState getState() {
     if (standbyShards.isEmpty()) {
       return StandbyState.UNREACHABLE;
@@ -169,14 +181,21 @@ public record StandbyReport(
 
   /** {@code failoverAttempt} is that of the caller's map, or 0. */
   public StandbyProgress summarize(long failoverAttempt) {
+    boolean hasLoggedAttempt =
+        !standbyShards.isEmpty()
+            && standbyShards.stream()
+                .allMatch(
+                    shard ->
+                        !shard.hasRole() || shard.getRole().getGeneration() >= failoverAttempt);
     boolean isHandedOver =
         failoverAttempt != 0
+            && hasLoggedAttempt
             && getState() == StandbyState.FOLLOWING
             && sourcesByShardId.values().stream()
                 .allMatch(source -> source.getFailoverAttempt() == failoverAttempt)
             && hasReached(createCheckpoint());
     return new StandbyProgress(
-        getState(),
+        getStateWithBytes(),
         findAttachment().orElse(0),
         findMaximum(source -> source.getSubscription().getRowCount()),
         findPrimaryAwaitedByteCount(),
@@ -190,11 +209,34 @@ public record StandbyReport(
         standbyShards.stream()
             .flatMap(shard -> shard.getRow().getPositionsBySourceShardIdMap().values().stream())
             .mapToLong(StreamPosition::getSnapshotSequence)
-            .max()
-            .orElse(0),
+            .reduce(findMaximum(SourceShardState::getNextNumber), Math::max),
         findCheckpoint(),
         collectSequences(),
-        findDeliveryError());
+        collectSnapshots(),
+        findDeliveryError(),
+        sourcesByShardId.values().stream()
+            .filter(SourceShardState::hasRole)
+            .map(SourceShardState::getRole)
+            .toList(),
+        hasLoggedAttempt);
+  }
+
+  private List<SourceSnapshot> collectSnapshots() {
+    List<StandbyRow> rows = standbyShards.stream().map(StandbyShardState::getRow).toList();
+    if (rows.stream().anyMatch(row -> !StandbyPositions.isSeeded(row) || row.getNeedsSweep())) {
+      return List.of();
+    }
+    return rows.stream()
+        .flatMap(row -> row.getPositionsBySourceShardIdMap().entrySet().stream())
+        .map(
+            position ->
+                SourceSnapshot.newBuilder()
+                    .setShardId(position.getKey())
+                    .setSequence(position.getValue().getSnapshotSequence())
+                    .setCommit(position.getValue().getSnapshotCommit())
+                    .build())
+        .distinct()
+        .toList();
   }
 
   /** Returns the lowest position in each stream. A backfill has versions of any number. */
@@ -221,14 +263,20 @@ public record StandbyReport(
   }
 
   /**
-   * A resume of a standby shard may have lost acknowledged changes, and one of the map an
-   * attachment.
+   * A resume of a standby shard may have lost acknowledged changes or its part in a failover, and
+   * one of the map an attachment.
    */
   private boolean hasGap(int sourceShardId) {
     Subscription source =
         Objects.requireNonNull(sourcesByShardId.get(sourceShardId)).getSubscription();
     long attachment = source.getSubscriber().getAttachment();
     return !source.getDetachmentReason().isEmpty()
+        || standbyShards.stream()
+            .anyMatch(
+                shard ->
+                    shard.getRole().hasMissedFailover()
+                        && (!source.getSubscriber().getRequestsBackfill()
+                            || shard.getRow().getAttachment() == attachment))
         || standbyShards.stream()
             .map(StandbyShardState::getRow)
             .anyMatch(

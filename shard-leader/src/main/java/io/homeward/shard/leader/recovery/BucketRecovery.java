@@ -4,20 +4,26 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.DeletedBucket;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.BucketAttempt;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
+import io.homeward.shard.client.standby.StandbyInspector;
 import io.homeward.shard.leader.ShardLoop;
 import io.homeward.shard.state.ShardQueries;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -28,13 +34,16 @@ import java.util.function.Function;
  */
 final class BucketRecovery {
   private static final int PAGE_SIZE = 1000;
+  private static final Duration PROOF_RETRY_DELAY = Duration.ofSeconds(3);
 
   private final String homeRegion;
   private final ClusterView view;
   private final Scheduler scheduler;
+  private final StandbyInspector inspector;
   private final ReplicatedGroup<Command, CommandResult> group;
   private final Function<Command.Builder, CompletableFuture<CommandResult>> propose;
   private final Set<DeletedBucket> purgedBuckets = new HashSet<>();
+  private final Map<Long, Long> retryNanosByBucketId = new HashMap<>();
 
   BucketRecovery(
       Shard shard,
@@ -44,6 +53,7 @@ final class BucketRecovery {
     homeRegion = shard.getHomeRegion();
     view = loop.router().getClusterView();
     scheduler = loop.router().getScheduler();
+    inspector = new StandbyInspector(loop.router());
     this.group = group;
     this.propose = propose;
   }
@@ -125,13 +135,65 @@ final class BucketRecovery {
         .thenCompose(
             purged -> {
               purgedBuckets.addAll(purged);
+              long nowNanos = scheduler.getNanoTime();
+              retryNanosByBucketId.values().removeIf(retryNanos -> nowNanos - retryNanos >= 0);
               return unchecked.reversed().stream()
                   .filter(bucket -> !purgedBuckets.contains(bucket))
+                  .filter(bucket -> !retryNanosByBucketId.containsKey(bucket.getId()))
                   .findFirst()
-                  .map(this::purgePage)
+                  .map(this::purgePageIfDispensable)
                   .orElseGet(() -> completedFuture(null));
             })
         .thenApply(_ -> false);
+  }
+
+  /** A copy that must be kept delays no other. */
+  private CompletableFuture<Void> purgePageIfDispensable(DeletedBucket bucket) {
+    return isDispensable(bucket)
+        .thenCompose(
+            isDispensable -> {
+              if (isDispensable) {
+                return purgePage(bucket);
+              }
+              retryNanosByBucketId.put(
+                  bucket.getId(), scheduler.getNanoTime() + PROOF_RETRY_DELAY.toNanos());
+              return completedFuture(null);
+            });
+  }
+
+  /**
+   * After a restore, a removed standby may be the only complete copy of a live bucket. So its purge
+   * begins only with a proof that the primary has its rows and bytes.
+   */
+  private CompletableFuture<Boolean> isDispensable(DeletedBucket removed) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    Bucket primary =
+        snapshot.getBuckets().stream()
+            .filter(bucket -> Standbys.isFormerCopy(removed, bucket))
+            .findAny()
+            .orElse(null);
+    if (primary == null
+        || snapshot.featureVersion() < FeatureVersion.V5
+        || ShardQueries.isClosed(group.getLocalState(), removed.getId())) {
+      return completedFuture(true);
+    }
+    if (snapshot.isRegionLost(primary.getHomeRegion())) {
+      return completedFuture(removed.getIsLossAccepted());
+    }
+    return Futures.collectAll(
+            snapshot.getShards(primary.getHomeRegion()).stream()
+                .map(shard -> inspector.inspectCopy(shard.getId(), primary.getId()))
+                .toList())
+        .thenApply(
+            states ->
+                states.stream()
+                    .allMatch(
+                        state ->
+                            Standbys.isConfirmed(state.getRole(), primary)
+                                && (state.getAwaitedByteCount() == 0
+                                    || !state.getRole().getHasForcedResume()
+                                    || removed.getIsLossAccepted())))
+        .exceptionally(_ -> false);
   }
 
   private CompletableFuture<ClusterSnapshot> refreshMap() {

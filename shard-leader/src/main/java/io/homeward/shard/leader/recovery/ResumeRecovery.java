@@ -2,6 +2,8 @@ package io.homeward.shard.leader.recovery;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.HomeNumbers;
 import io.homeward.cluster.view.MapSpread;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
@@ -156,8 +158,23 @@ public final class ResumeRecovery implements Cancellable {
         .thenCompose(_ -> repeatAttempts())
         .thenCompose(map -> SettingsFollower.logMissingSettings(shard.getHomeRegion(), group, map))
         .thenCompose(map -> propose(Command.newBuilder().setMinimumMapVersion(map.getVersion())))
-        .thenCompose(_ -> propose(Command.newBuilder().setFinishResume(true)))
+        .thenCompose(_ -> propose(createFinish(random)))
         .thenApply(_ -> true);
+  }
+
+  /**
+   * If the lost commits include a failover into this home, its settings have just raised the
+   * counter to the very numbers that those commits used.
+   */
+  private Command.Builder createFinish(RandomGenerator random) {
+    Command.Builder finish = Command.newBuilder().setFinishResume(true);
+    ClusterSnapshot snapshot = view.getSnapshot();
+    long reachedNumber = HomeNumbers.getReachedNumber(snapshot.getMap(), shard.getHomeRegion());
+    return snapshot.featureVersion() >= FeatureVersion.V5
+            && reachedNumber > 0
+            && Terms.isLastResumeForced(group.getLeadership().term())
+        ? finish.setMinimumNumber(reachedNumber + HomeNumbers.computeSkip(random.nextLong()))
+        : finish;
   }
 
   /**

@@ -9,6 +9,7 @@ import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.Terms;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
@@ -28,7 +29,6 @@ import io.homeward.shard.leader.bucket.MapDrivenTask;
 import io.homeward.shard.state.ObjectFragments;
 import io.homeward.shard.state.StoredVersion;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,13 +40,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has a standby shard copy the bytes again that its home has lost. It scans the shard's versions
- * when an extent of the home becomes lost or unreadable, and after a repeated backfill, which
- * follows lost commits.
+ * when an extent of the home becomes lost or unreadable, and for each new attachment while the home
+ * has such extents or may have lost commits.
  */
-public final class StandbyRepair {
+public final class StandbyRepair implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyRepair.class);
   private static final Duration PAGE_INTERVAL = Duration.ofMillis(50);
-  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(10);
 
   /** For the versions whose bytes the primary lacked too. */
   private static final Duration RESCAN_INTERVAL = Duration.ofMinutes(10);
@@ -57,8 +58,16 @@ public final class StandbyRepair {
   private final IndexRouter router;
   private final ExtentCatalogClient catalog;
   private final ReplicatedGroup<Command, CommandResult> group;
-  private final Map<Long, Long> attachmentsByStandbyId = new HashMap<>();
+  private final MapDrivenTask task;
+
+  /** As of the last check of the home's lost extents. */
+  private Map<Long, Long> attachmentsByStandbyId = Map.of();
+
   private Set<Long> lostExtentIds = Set.of();
+  private long nextCheckNanos;
+
+  /** The standbys for whose sake the running scan has started. */
+  private Set<Long> unscannedIds = Set.of();
 
   /** Null between two scans. */
   private @Nullable ByteString cursor;
@@ -71,12 +80,24 @@ public final class StandbyRepair {
     this.group = group;
     router = loop.router();
     catalog = loop.createCatalogClient();
+    task = new MapDrivenTask(router, PAGE_INTERVAL, this::runStep);
   }
 
-  public static Cancellable start(
+  public static StandbyRepair start(
       String homeRegion, ShardLoop loop, ReplicatedGroup<Command, CommandResult> group) {
-    return new MapDrivenTask(
-        loop.router(), PAGE_INTERVAL, new StandbyRepair(homeRegion, loop, group)::runStep);
+    return new StandbyRepair(homeRegion, loop, group);
+  }
+
+  /** Returns whether the standby may have lost bytes that it does not await yet. */
+  public boolean isRepairing(long standbyId) {
+    return attachmentsByStandbyId.containsKey(standbyId)
+        ? unscannedIds.contains(standbyId)
+        : !lostExtentIds.isEmpty() || hasForcedResume();
+  }
+
+  @Override
+  public void cancel() {
+    task.cancel();
   }
 
   /** Returns whether this home has a standby that follows a primary. */
@@ -86,20 +107,30 @@ public final class StandbyRepair {
             .filter(primary -> !primary.getSettings().getStandby().hasAbandonment())
             .toList();
     if (primaries.isEmpty()) {
+      attachmentsByStandbyId = Map.of();
+      continueScan(ByteString.EMPTY);
       return completedFuture(false);
     }
-    CompletableFuture<?> step =
-        cursor != null
-            ? repairPage(primaries, cursor)
-            : startScanIfDue(snapshot, primaries)
-                .thenCompose(
-                    _ ->
-                        Futures.sleep(
-                            router.getScheduler(), cursor == null ? IDLE_INTERVAL : Duration.ZERO));
-    return step.thenApply(_ -> true);
+    if (cursor != null) {
+      return repairPage(primaries, cursor).thenApply(_ -> true);
+    }
+    Map<Long, Long> attachments =
+        primaries.stream()
+            .map(Bucket::getSettings)
+            .collect(
+                Collectors.toMap(
+                    settings -> settings.getStandby().getId(), Standbys::getAttachment));
+    boolean isCheckDue =
+        !attachments.equals(attachmentsByStandbyId)
+            || router.getScheduler().getNanoTime() - nextCheckNanos >= 0;
+    return (isCheckDue
+            ? startScanIfDue(snapshot, attachments)
+            : Futures.sleep(router.getScheduler(), IDLE_INTERVAL))
+        .thenApply(_ -> true);
   }
 
-  private CompletableFuture<Void> startScanIfDue(ClusterSnapshot snapshot, List<Bucket> primaries) {
+  private CompletableFuture<Void> startScanIfDue(
+      ClusterSnapshot snapshot, Map<Long, Long> attachments) {
     var request =
         CatalogRequest.newBuilder()
             .setListExtents(
@@ -118,11 +149,15 @@ public final class StandbyRepair {
                       .flatMap(page -> page.getRowsList().stream())
                       .map(ExtentRows::getId)
                       .collect(Collectors.toSet());
-              boolean isAttachedAgain = recordAttachments(primaries);
-              if (isAttachedAgain
-                  || !lostExtentIds.containsAll(extentIds)
-                  || (rescanNanos != null
-                      && router.getScheduler().getNanoTime() - rescanNanos >= 0)) {
+              long nowNanos = router.getScheduler().getNanoTime();
+              unscannedIds =
+                  lostExtentIds.containsAll(extentIds)
+                      ? attachments.entrySet().stream()
+                          .filter(entry -> needsScan(entry.getKey(), entry.getValue(), extentIds))
+                          .map(Map.Entry::getKey)
+                          .collect(Collectors.toSet())
+                      : attachments.keySet();
+              if (!unscannedIds.isEmpty() || (rescanNanos != null && nowNanos - rescanNanos >= 0)) {
                 cursor = ByteString.EMPTY;
                 rescanNanos = null;
               }
@@ -130,19 +165,19 @@ public final class StandbyRepair {
                 scheduleRescan();
               }
               lostExtentIds = extentIds;
+              attachmentsByStandbyId = attachments;
+              nextCheckNanos = nowNanos + CHECK_INTERVAL.toNanos();
             });
   }
 
-  /** Returns whether a standby has another attachment than at the previous call. */
-  private boolean recordAttachments(List<Bucket> primaries) {
-    boolean hasChanged = false;
-    for (Bucket primary : primaries) {
-      long attachment = Standbys.getAttachment(primary.getSettings());
-      Long previous =
-          attachmentsByStandbyId.put(primary.getSettings().getStandby().getId(), attachment);
-      hasChanged |= previous != null && previous != attachment;
-    }
-    return hasChanged;
+  /** A new standby may be a former primary, and a repeated backfill follows lost commits. */
+  private boolean needsScan(long standbyId, long attachment, Set<Long> extentIds) {
+    Long previous = attachmentsByStandbyId.get(standbyId);
+    return previous == null ? !extentIds.isEmpty() || hasForcedResume() : previous != attachment;
+  }
+
+  private boolean hasForcedResume() {
+    return Terms.getForcedResumeCount(group.getLeadership().term()) > 0;
   }
 
   private void scheduleRescan() {
@@ -158,8 +193,14 @@ public final class StandbyRepair {
             page ->
                 Futures.collectAll(
                         primaries.stream().map(primary -> repairVersions(primary, page)).toList())
-                    .thenRun(
-                        () -> cursor = page.nextCursor().isEmpty() ? null : page.nextCursor()));
+                    .thenRun(() -> continueScan(page.nextCursor())));
+  }
+
+  private void continueScan(ByteString nextCursor) {
+    cursor = nextCursor.isEmpty() ? null : nextCursor;
+    if (cursor == null) {
+      unscannedIds = Set.of();
+    }
   }
 
   private CompletableFuture<Void> repairVersions(Bucket primary, ObjectFragments page) {

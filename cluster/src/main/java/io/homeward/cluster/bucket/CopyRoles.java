@@ -1,0 +1,154 @@
+package io.homeward.cluster.bucket;
+
+import io.homeward.cluster.view.HomeNumbers;
+import io.homeward.cluster.view.Standbys;
+import io.homeward.protocol.cluster.Abandonment;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.StandbyBucket;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Which copies of a bucket are its primary and its standby after a rollback of their shards.
+ *
+ * @param bucket as the map has it
+ * @param isFrozen the standby may have versions that the primary lacks
+ */
+record CopyRoles(
+    Bucket bucket, BucketCopy primary, @Nullable BucketCopy standby, boolean isFrozen) {
+  private static final Logger LOG = LoggerFactory.getLogger(CopyRoles.class);
+
+  /**
+   * Returns nothing if the map is right.
+   *
+   * @param current the map's primary
+   * @param others the map's standby, and then removed copies
+   */
+  static Optional<CopyRoles> assignRoles(
+      Bucket bucket, BucketCopy current, List<BucketCopy> others) {
+    List<BucketCopy> copies =
+        Stream.concat(Stream.of(current), others.stream().filter(copy -> !copy.isClosed()))
+            .filter(copy -> !copy.shards().isEmpty())
+            .toList();
+    if (current.shards().isEmpty()) {
+      // Its home is lost. A removed standby is outdated, so it takes over only with consent.
+      return copies.stream()
+          .filter(BucketCopy::wasPrimary)
+          .max(BucketCopy.BY_COMPLETENESS)
+          .map(restored -> new CopyRoles(bucket, restored, null, /* isFrozen= */ false))
+          .or(
+              () ->
+                  findStandby(copies, current, BucketCopy::hasRows)
+                      .map(
+                          restored ->
+                              new CopyRoles(bucket, current, restored, /* isFrozen= */ false)));
+    }
+    if (!current.hasMissedFailover()) {
+      // A restore may have made the primary await bytes from a removed copy again.
+      return findStandby(
+              copies, current, copy -> current.awaitsBytesAfterRollback() && copy.hasRows())
+          .map(source -> new CopyRoles(bucket, current, source, !source.wasFollowing()));
+    }
+    // Of equal copies, the first one stays.
+    BucketCopy best =
+        current.isPartlyRolledBack()
+            ? current
+            : copies.stream().max(BucketCopy.BY_COMPLETENESS).orElseThrow();
+    return Optional.of(selectStandby(bucket, copies, best));
+  }
+
+  private static CopyRoles selectStandby(Bucket bucket, List<BucketCopy> copies, BucketCopy best) {
+    boolean isComplete = best.wasPrimary() && !best.isPartlyRolledBack();
+    long standbyId = bucket.getSettings().getStandby().getId();
+    Predicate<BucketCopy> isLive = copy -> copy.id() == bucket.getId() || copy.id() == standbyId;
+    Optional<BucketCopy> frozen =
+        findStandby(
+            copies,
+            best,
+            copy -> copy.hasRows() && (!isComplete || (isLive.test(copy) && !copy.wasFollowing())));
+    BucketCopy standby =
+        frozen
+            .or(() -> findStandby(copies, best, copy -> copy.id() == standbyId))
+            .or(() -> findStandby(copies, best, isLive.and(_ -> Standbys.hasStandby(bucket))))
+            .orElse(null);
+    return new CopyRoles(bucket, best, standby, frozen.isPresent());
+  }
+
+  private static Optional<BucketCopy> findStandby(
+      List<BucketCopy> copies, BucketCopy primary, Predicate<BucketCopy> condition) {
+    return copies.stream()
+        .filter(copy -> !copy.region().equals(primary.region()))
+        .filter(condition)
+        .max(BucketCopy.BY_COMPLETENESS);
+  }
+
+  void applyTo(ClusterMap.Builder map, Bucket.Builder changed) {
+    updateRemovals(map);
+    BucketSettings.Builder settings = changed.getSettingsBuilder();
+    StandbyBucket former = settings.getStandby();
+    boolean changesHome = primary.id() != bucket.getId();
+    changed.setId(primary.id()).setHomeRegion(primary.region());
+    Standbys.removeSubscriber(settings.clearStandby()).setReconciledVersion(map.getVersion());
+    if (changesHome) {
+      // A later backup may have the other copy as a complete primary.
+      settings.setFailoverGeneration(map.getVersion());
+    }
+    if (changesHome || isFrozen) {
+      long nextNumber =
+          Math.max(primary.getNextNumber(), standby == null ? 0 : standby.getNextNumber());
+      settings.setMinimumNumber(Math.max(settings.getMinimumNumber(), nextNumber));
+      HomeNumbers.recordNumber(map, primary.region(), settings.getMinimumNumber());
+    }
+    if (standby == null) {
+      return;
+    }
+    StandbyBucket.Builder next =
+        !changesHome && standby.id() == former.getId()
+            ? former.toBuilder()
+            : StandbyBucket.newBuilder()
+                .setId(standby.id())
+                .setHomeRegion(standby.region())
+                .setIsLeaving(
+                    !isFrozen
+                        && !Standbys.hasStandby(bucket)
+                        && primary.awaitsBytesAfterRollback());
+    if (isFrozen && !next.hasAbandonment()) {
+      next.setAbandonment(Abandonment.newBuilder().setHasDisjointNumbers(true));
+    }
+    settings.setStandby(next);
+    if (!next.hasAbandonment()) {
+      StandbyService.attachStandby(settings, map);
+    }
+  }
+
+  void logChange() {
+    LOG.warn(
+        "After a comparison of its copies, bucket={} has its primary in region={} and its standby in region={}, with isFrozen={}",
+        bucket.getName(),
+        primary.region(),
+        standby == null ? "none" : standby.region(),
+        isFrozen);
+  }
+
+  private void updateRemovals(ClusterMap.Builder map) {
+    Predicate<Long> isKept = id -> id == primary.id() || (standby != null && id == standby.id());
+    for (int index = map.getDeletedBucketsCount() - 1; index >= 0; index--) {
+      if (isKept.test(map.getDeletedBuckets(index).getId())) {
+        map.removeDeletedBuckets(index);
+      }
+    }
+    Standbys.streamCopies(bucket)
+        .filter(copy -> !isKept.test(copy.getId()))
+        .forEach(
+            copy ->
+                StandbyService.recordRemoval(
+                    map, bucket, copy.getId(), copy.getHomeRegion(), /* acceptsLoss= */ false));
+  }
+}

@@ -1,0 +1,62 @@
+package io.homeward.shard.state;
+
+import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.index.MissedFailoverRow;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Marks the copies of buckets whose last failover this shard had no part in, as after a restore. A
+ * marked primary serves no client and feeds no standby until the map's leader has compared it with
+ * the bucket's other copies. A marked standby needs a backfill.
+ */
+final class MissedFailovers {
+  private MissedFailovers() {}
+
+  /** Returns whether the copy is marked once {@code next} has replaced {@code previous}. */
+  static boolean followSettings(
+      KeyValueBatch batch, long bucketId, BucketSettings previous, BucketSettings next) {
+    if (next.getFailoverGeneration() == 0) {
+      return false;
+    }
+    MissedFailoverRow row = findRow(batch, bucketId);
+    if (row == null) {
+      if (previous.getGeneration() >= next.getFailoverGeneration()) {
+        return false;
+      }
+      batch.put(
+          createRowKey(bucketId),
+          MissedFailoverRow.newBuilder()
+              .setPreviousGeneration(previous.getGeneration())
+              .setWasStandby(previous.getIsStandby())
+              .setDetectedGeneration(next.getGeneration())
+              .build()
+              .toByteArray());
+      return true;
+    }
+    if (next.getReconciledVersion() > row.getDetectedGeneration()) {
+      deleteRow(batch, bucketId);
+      return false;
+    }
+    return true;
+  }
+
+  static boolean isMarked(KeyValueReader store, long bucketId) {
+    return store.get(createRowKey(bucketId)) != null;
+  }
+
+  static @Nullable MissedFailoverRow findRow(KeyValueReader store, long bucketId) {
+    return Rows.findRow(store, MissedFailoverRow.parser(), createRowKey(bucketId));
+  }
+
+  static void deleteRow(KeyValueBatch batch, long bucketId) {
+    if (isMarked(batch, bucketId)) {
+      batch.delete(createRowKey(bucketId));
+    }
+  }
+
+  private static byte[] createRowKey(long bucketId) {
+    return RowKeys.createKey(RowKeys.MISSED_FAILOVER, bucketId);
+  }
+}

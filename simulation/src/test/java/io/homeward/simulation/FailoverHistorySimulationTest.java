@@ -1,0 +1,256 @@
+package io.homeward.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.BucketLease;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.Revocations;
+import io.homeward.cluster.view.StandbyState;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.cluster.RegionState;
+import io.homeward.protocol.index.LookupRequest;
+import io.homeward.shard.api.BucketRef;
+import io.homeward.shard.client.ShardedIndexClient;
+import io.homeward.shard.state.StoredVersion;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A failover follows other failovers, resumes or removals. */
+class FailoverHistorySimulationTest {
+  private final SimulatedCluster cluster = SimulatedCluster.createThreeHomes(FeatureVersion.LATEST);
+  private final StandbyOperator operator = new StandbyOperator(cluster, TestMaps.BUCKET_NAME);
+
+  @BeforeEach
+  void addStandby() {
+    cluster.timeline.runUntil(cluster::isMapSpread, Duration.ofMinutes(1));
+    cluster.invariants.isBucketMoving = true;
+    cluster.invariants.keystreams.mayMoveUploads = true;
+    await(operator.putObject("sin", "key"));
+    addStandby(operator, "fra");
+  }
+
+  @Test
+  void keepsALaterWriteAfterAnotherBucketWasForcedIntoTheFormerHome() {
+    var other = new StandbyOperator(cluster, TestMaps.BUCKET_NAME + "-usw");
+    // Its numbers exceed those of the first bucket's last change.
+    operator.cutPower("usw");
+    addStandby(other, "sin");
+    cluster.dropRules.add(cluster.createIsolation("usw"));
+    other.forceFailover();
+    healAndWait();
+
+    assertLaterWriteSurvivesRecovery();
+  }
+
+  @Test
+  void keepsALaterWriteAfterManyResumesOfAQuietPrimary() {
+    IntStream.range(0, 24).forEach(_ -> operator.cutPower("sin"));
+    cluster.waitUntil("the spread of the map", cluster::isMapSpread);
+
+    assertLaterWriteSurvivesRecovery();
+  }
+
+  @Test
+  void raisesTheNumbersOnceForAllBucketsOfALostHome() {
+    await(operator.getProcess("sin").buckets().createBucket("second", "sin"));
+    var second = new StandbyOperator(cluster, "second");
+    addStandby(second, "fra");
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+
+    operator.forceFailover();
+    second.forceFailover();
+
+    assertThat(second.getPrimary().getSettings().getMinimumNumber()).isLessThan(1L << 52);
+  }
+
+  @Test
+  void refusesAForcedFailoverWhoseNumbersWouldOverflow() {
+    changeSettings(settings -> settings.setMinimumNumber(Long.MAX_VALUE - (1L << 50)));
+
+    assertThatThrownBy(() -> await(operator.requestForcedFailover()))
+        .hasMessageContaining("have used up the version numbers");
+  }
+
+  @Test
+  void neitherRecoversNorKeepsAWriteWhoseNumberALaterOneMayHave() {
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    await(operator.putObject("sin", "key"));
+    long lostNumber = listVersions().getFirst().number();
+    operator.forceFailover();
+    long formerId = operator.getPrimary().getSettings().getStandby().getId();
+    // As release 0.4.0 may have left it.
+    changeSettings(
+        settings -> {
+          var abandonment = settings.getStandbyBuilder().getAbandonmentBuilder();
+          var subscriber = abandonment.getSubscriber();
+          abandonment.clear().setSubscriber(subscriber);
+          settings.setMinimumNumber(lostNumber);
+        });
+    healAndWait();
+
+    assertThat(readLostWrites(/* recovers= */ true)).containsExactly("key CONFLICT");
+    await(operator.getProcess("fra").standbys().resyncStandby(TestMaps.BUCKET_NAME, true));
+    operator.waitForEqualCopy();
+    assertThat(operator.getPrimary().getSettings().getStandby().getId()).isNotEqualTo(formerId);
+  }
+
+  @Test
+  void callsNoWriteADeletionThatARestoredFormerPrimaryLacks() {
+    Map<Integer, Integer> commitCounts = operator.countCommits("sin");
+    await(operator.putObject("sin", "since the backup"));
+    operator.waitForCatchUp();
+    cluster.listNodes("sin").forEach(SimulatedNode::crash);
+    operator.forceFailover();
+
+    operator.resumeHome("sin", SimulatedNode.DiskState.CURRENT, commitCounts);
+    healAndWait();
+
+    assertThat(readLostWrites(/* recovers= */ false)).containsExactly("since the backup UNKNOWN");
+  }
+
+  @Test
+  void listsADeletionAfterAPowerCutOfTheFormerPrimary() {
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    await(operator.connect("sin").deleteObject("key"));
+    operator.forceFailover();
+
+    operator.cutPower("sin");
+    healAndWait();
+
+    assertThat(readLostWrites(/* recovers= */ false)).containsExactly("key DELETION");
+  }
+
+  @Test
+  void refusesAResyncWhileThePrimaryIsAway() {
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    cluster.timeline.runFor(Duration.ofSeconds(5));
+
+    assertThatThrownBy(
+            () ->
+                await(
+                    operator
+                        .getProcess("fra")
+                        .standbys()
+                        .resyncStandby(TestMaps.BUCKET_NAME, false)))
+        .hasMessageContaining("the primary does not answer");
+  }
+
+  @Test
+  void waitsForTheLeaseOfAHomeThatWasRemovedButStillRuns() {
+    Bucket former = operator.getPrimary();
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    cluster.timeline.runFor(Duration.ofSeconds(12));
+    await(
+        operator
+            .getProcess("fra")
+            .member()
+            .getTopology()
+            .setRegionState("sin", RegionState.REGION_STATE_LOST));
+
+    operator.forceFailover();
+
+    assertThat(cluster.listNodes("sin"))
+        .noneMatch(node -> BucketLease.isHeld(node.findProcess().view(), former.getId()));
+  }
+
+  @Test
+  void refusesAMapFromBeforeAFailback() {
+    Bucket outdated = operator.getPrimary();
+    var reference =
+        new BucketRef(
+            outdated.getId(),
+            "sin",
+            cluster.getNewestSnapshot().getVersion(),
+            Revocations.getPrincipalId(outdated),
+            OptionalLong.empty());
+    await(operator.failOver("fra"));
+    operator.waitForCatchUp();
+    await(operator.getProcess("fra").buckets().setPolicy(TestMaps.BUCKET_NAME, ""));
+    await(operator.failOver("sin"));
+
+    var index =
+        new ShardedIndexClient(operator.getProcess("usw").router(), new CompositeMeterRegistry());
+    assertThatThrownBy(
+            () ->
+                await(
+                    index.lookUpObject(
+                        reference, LookupRequest.newBuilder().setKey("key").build())))
+        .hasMessageContaining("mapVersion=");
+  }
+
+  @Test
+  void inheritsTheDatesOfDeletedObjectsFromAFastClock() {
+    SimulatedNode.NodeProcess slowest =
+        cluster.listProcesses().stream()
+            .min(Comparator.comparingLong(process -> process.scheduler().getEpochMillis()))
+            .orElseThrow();
+    await(operator.putObject("sin", "key"));
+    long deletedMillis =
+        cluster.invariants.lookUp(listVersions().getFirst()).getInfo().getLastModifiedMillis();
+    assertThat(deletedMillis).isGreaterThan(slowest.scheduler().getEpochMillis() + 20_000);
+    await(operator.connect("sin").deleteObject("key"));
+
+    Bucket promoted =
+        await(
+            slowest
+                .failover()
+                .failOver(
+                    TestMaps.BUCKET_NAME,
+                    operator.getPrimary().getSettings().getStandby().getId(),
+                    /* isMove= */ false));
+
+    assertThat(promoted.getMinimumDateMillis()).isGreaterThanOrEqualTo(deletedMillis);
+  }
+
+  private void assertLaterWriteSurvivesRecovery() {
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    await(operator.putObject("sin", "key"));
+    operator.forceFailover();
+    await(operator.putObject("fra", "key"));
+    healAndWait();
+
+    assertThat(readLostWrites(/* recovers= */ true)).containsExactly("key SUPERSEDED");
+    await(operator.readObject("usw", "key"));
+  }
+
+  private void addStandby(StandbyOperator bucketOperator, String region) {
+    await(bucketOperator.addStandby(region));
+    cluster.invariants.standbys.forgetStandbys();
+    bucketOperator.waitForCatchUp();
+  }
+
+  private void changeSettings(Consumer<BucketSettings.Builder> change) {
+    await(operator.getProcess("fra").buckets().changeSettings(TestMaps.BUCKET_NAME, change));
+  }
+
+  private void healAndWait() {
+    cluster.dropRules.clear();
+    cluster.timeline.runFor(Duration.ofSeconds(20));
+    cluster.waitUntil("the spread of the map", cluster::isMapSpread);
+  }
+
+  private List<String> readLostWrites(boolean recovers) {
+    assertThat(await(operator.inspectStandby()).getState()).isEqualTo(StandbyState.FROZEN);
+    return await(operator.readLostWrites(operator.getProcess("fra"), recovers));
+  }
+
+  private List<StoredVersion> listVersions() {
+    return cluster.invariants.listVersions(operator.getPrimary().getId());
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    return cluster.await(future);
+  }
+}
