@@ -23,7 +23,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +35,33 @@ import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 
 class AccessLogTest {
   @TempDir Path directory;
+
+  @Test
+  void logsARequestThatEndsAfterTheShutdownHasClosedItsConnection() throws IOException {
+    Path file = directory.resolve("access.log");
+    var commit = new CompletableFuture<Void>();
+    var isCommitting = new AtomicBoolean();
+    var server = createServer(file);
+    server.store.putObject("k", new byte[1]);
+    server.store.beforeCopyCommit =
+        _ -> {
+          isCommitting.set(true);
+          return commit;
+        };
+    try (RawConnection connection = server.connect();
+        server) {
+      connection.write(
+          server
+              .createRequest("PUT", "/clips/copy")
+              .setHeader("x-amz-copy-source", "clips/k")
+              .encode());
+      TestServer.waitUntil(() -> assertThat(isCommitting).isTrue());
+      CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS)
+          .execute(() -> server.runOnLoop(() -> commit.complete(null)));
+    }
+
+    assertThat(Files.readAllLines(file)).singleElement().asString().contains("CopyObject");
+  }
 
   @Test
   void logsEachRequestWithoutItsSecrets() throws IOException {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.homeward.common.Deadlines;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.ByteArrayOutputStream;
@@ -16,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +32,7 @@ public final class AccessLog implements AutoCloseable {
   private static final long MAX_QUEUED_BYTES = 32 << 20;
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(10);
   private static final double MAX_WARNINGS_PER_SECOND = 1.0 / 60;
 
   /** Receives whole lines, and may block. */
@@ -43,6 +46,7 @@ public final class AccessLog implements AutoCloseable {
   private final Counter droppedLines;
   private final Queue<Entry> queue = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
+  private final LongAdder expectedRecordCount = new LongAdder();
   private final RateLimiter warnings = RateLimiter.create(MAX_WARNINGS_PER_SECOND);
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(
@@ -63,6 +67,11 @@ public final class AccessLog implements AutoCloseable {
         .register(meters);
   }
 
+  /** Makes {@link #close} wait for one more {@link #append}. Any thread may call it. */
+  public void expectRecord() {
+    expectedRecordCount.increment();
+  }
+
   /** Any thread may call it. */
   public void append(AccessRecord record, long sentBytes, long durationNanos) {
     long heapBytes = record.estimateHeapBytes();
@@ -72,17 +81,31 @@ public final class AccessLog implements AutoCloseable {
     } else {
       queue.add(new Entry(record, sentBytes, durationNanos, heapBytes));
     }
+    expectedRecordCount.decrement();
   }
 
-  /** Writes the queued lines, unless the disk hangs. */
+  /** Writes the lines of all requests, whose connections must be closing, unless the disk hangs. */
   @Override
   public synchronized void close() {
     if (!writer.isShutdown()) {
+      awaitExpectedRecords();
       writer.execute(this::writeQueue);
       writer.shutdown();
       if (!Uninterruptibles.awaitTerminationUninterruptibly(writer, CLOSE_TIMEOUT)) {
         LOG.warn("The access log lacks its last lines, because its disk is too slow");
       }
+    }
+  }
+
+  /** A write whose connection has closed may still commit until its deadline. */
+  private void awaitExpectedRecords() {
+    long endNanos = System.nanoTime() + Deadlines.REFUSAL.toNanos();
+    while (expectedRecordCount.sum() > 0 && System.nanoTime() - endNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(CLOSE_POLL_INTERVAL);
+    }
+    int missingCount = expectedRecordCount.intValue();
+    if (missingCount > 0) {
+      countDroppedLines(missingCount, "requests are still running at the shutdown");
     }
   }
 

@@ -90,7 +90,7 @@ public final class RequestDispatcher implements RequestHandler {
     } catch (RuntimeException e) {
       return refuseRequest(httpRequest, body, S3Exception.from(e));
     }
-    var trace = new RequestTrace(request, body, scheduler.getNanoTime());
+    var trace = finisher.startTrace(request, body);
     CompletableFuture<S3Response> outcome;
     try {
       outcome = authenticateAndRun(request, body, trace);
@@ -132,7 +132,7 @@ public final class RequestDispatcher implements RequestHandler {
   @Override
   public CompletableFuture<S3Response> refuseRequest(
       HttpRequest request, RequestBody body, S3Exception reason) {
-    var trace = new RequestTrace(null, body, scheduler.getNanoTime());
+    var trace = finisher.startTrace(null, body);
     return crossOrigin.addHeaders(
         request,
         S3Request.findBucketName(request, domains),
@@ -141,7 +141,7 @@ public final class RequestDispatcher implements RequestHandler {
 
   @Override
   public S3Response refuse(S3Exception reason) {
-    return finisher.finish(new RequestTrace(null, null, scheduler.getNanoTime()), null, reason);
+    return finisher.finish(finisher.startTrace(null, null), null, reason);
   }
 
   private CompletableFuture<S3Response> authenticateAndRun(

@@ -8,8 +8,10 @@ import io.homeward.s3.accesslog.AccessRecord;
 import io.homeward.s3.accesslog.CountingReader;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.HttpDates;
+import io.homeward.s3.wire.RequestBody;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Exception;
+import io.homeward.s3.wire.S3Request;
 import io.homeward.s3.wire.S3Response;
 import io.homeward.s3.wire.XmlWriter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -116,6 +118,12 @@ public final class ResponseFinisher {
                 .append(record, sentBytes, scheduler.getNanoTime() - trace.getStartNanos()));
   }
 
+  /** Every trace must be passed to {@link #finish}, since the access log waits for it. */
+  public RequestTrace startTrace(@Nullable S3Request request, @Nullable RequestBody body) {
+    accessLog.ifPresent(AccessLog::expectRecord);
+    return new RequestTrace(request, body, scheduler.getNanoTime());
+  }
+
   /**
    * Counts a request that is shed, and returns its encoded response, which is valid until the next
    * call. Only the first of each second is built and logged.
@@ -123,7 +131,7 @@ public final class ResponseFinisher {
   public byte[] finishShedRequest(Operation operation) {
     updateDate();
     if (overloadRefusal == null) {
-      var trace = new RequestTrace(null, null, scheduler.getNanoTime());
+      var trace = startTrace(null, null);
       trace.setOperation(operation);
       S3Response response = finish(trace, null, ObjectStoreException.createOverloadRefusal());
       overloadRefusal = new EncodedResponse(response, trace.getRequestId());
