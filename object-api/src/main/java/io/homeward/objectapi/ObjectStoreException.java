@@ -22,7 +22,7 @@ public final class ObjectStoreException extends RuntimeException {
     /** The region has no index nodes, or does not exist. */
     INVALID_HOME_REGION,
     PRECONDITION_FAILED,
-    /** The version that a copy has read from its own key was replaced or tagged. Retryable. */
+    /** The condition's required source was destroyed or tagged. */
     SOURCE_CHANGED,
     INVALID_PART,
     INVALID_PART_ORDER,

@@ -8,6 +8,7 @@ import io.homeward.cli.ClusterOptions;
 import io.homeward.cli.gateway.GatewayClient;
 import io.homeward.cli.gateway.GatewayOptions;
 import io.homeward.cli.undelete.UndeleteReport.Outcome;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.s3.wire.Extensions;
 import io.homeward.s3.wire.XmlElement;
 import java.io.Console;
@@ -118,12 +119,16 @@ public final class UndeleteCommand implements Callable<Integer> {
       // newer.
       long elapsedNanos = System.nanoTime() - startNanos;
       Instant startTime = getClusterTime(client).minusNanos(elapsedNanos);
-      return restoreKeys(client, asOf, until.isBefore(startTime) ? until : startTime);
+      var restorer =
+          new VersionRestorer(
+              client, target.createClient().getStatus().featureVersion() >= FeatureVersion.V5);
+      return restoreKeys(restorer, asOf, until.isBefore(startTime) ? until : startTime);
     }
   }
 
   /** The first scan only counts, so that the progress has a total and no plan is held in memory. */
-  private int restoreKeys(GatewayClient client, Instant asOf, Instant until) {
+  private int restoreKeys(VersionRestorer restorer, Instant asOf, Instant until) {
+    GatewayClient client = restorer.client();
     PrintWriter notices = spec.commandLine().getErr();
     notices.printf(
         "%s %s/%s as of %s%n",
@@ -144,7 +149,6 @@ public final class UndeleteCommand implements Callable<Integer> {
         bucket,
         prefix);
     var report = new UndeleteReport(spec.commandLine().getOut(), bar, changeCount.get());
-    var restorer = new VersionRestorer(client);
     var permits = new Semaphore(concurrency);
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       Consumer<KeyChange> startRestoration =
@@ -189,7 +193,7 @@ public final class UndeleteCommand implements Callable<Integer> {
     if (isDryRun) {
       return Outcome.WOULD_RESTORE;
     }
-    return restorer.restoreVersion(change, target) ? Outcome.RESTORED : Outcome.NEWER_WRITE;
+    return restorer.restoreVersion(change, target);
   }
 
   /** Versions are dated by the cluster's clocks, from which this machine's may differ. */

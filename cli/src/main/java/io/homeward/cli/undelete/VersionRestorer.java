@@ -2,6 +2,7 @@ package io.homeward.cli.undelete;
 
 import com.google.common.base.Ascii;
 import io.homeward.cli.gateway.GatewayClient;
+import io.homeward.cli.undelete.UndeleteReport.Outcome;
 import io.homeward.s3.wire.Extensions;
 import io.homeward.s3.wire.UriEncoding;
 import io.homeward.s3.wire.XmlElement;
@@ -16,10 +17,12 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Makes an earlier version current, and destroys no object. Removing a delete marker by its id
- * cannot hide a newer write, and a copy commits only while the listed version is the newest.
+ * Makes an earlier version current, and destroys no object. Each change commits only while the
+ * listed version or marker is the newest, and a marker goes only while the earlier version exists.
+ *
+ * @param hasConditionalDeletes false below feature version 5, where every version is copied
  */
-record VersionRestorer(GatewayClient client) {
+record VersionRestorer(GatewayClient client, boolean hasConditionalDeletes) {
   private static final Set<String> STORED_HEADERS =
       Set.of(
           "cache-control",
@@ -29,17 +32,11 @@ record VersionRestorer(GatewayClient client) {
           "content-type",
           "expires");
 
-  /** Returns false if a concurrent write has prevented the restoration. */
-  boolean restoreVersion(KeyChange change, ListedVersion target) {
-    if (!change.markerIds().isEmpty()) {
-      // The newest goes last, so that an interrupted run leaves the key for the next one.
-      for (String markerId : change.markerIds().reversed()) {
-        client.sendRequest(HttpMethod.DELETE, target.key(), Map.of("versionId", markerId));
-      }
-      return true;
-    }
+  Outcome restoreVersion(KeyChange change, ListedVersion target) {
     try {
-      if (target.getPartCount() == 0) {
+      if (hasConditionalDeletes && !change.markerIds().isEmpty()) {
+        removeMarkers(change, target);
+      } else if (target.getPartCount() == 0) {
         client.sendRequest(
             HttpMethod.PUT,
             target.key(),
@@ -51,29 +48,52 @@ record VersionRestorer(GatewayClient client) {
       } else {
         copyParts(target, change.newest());
       }
-      return true;
+      return Outcome.RESTORED;
     } catch (GatewayClient.RequestException e) {
-      if (e.getStatusCode() != HttpURLConnection.HTTP_PRECON_FAILED) {
+      int statusCode = e.getStatusCode();
+      if (statusCode != HttpURLConnection.HTTP_PRECON_FAILED
+          && statusCode != HttpURLConnection.HTTP_NOT_FOUND) {
         throw e;
       }
-      // The newer write may be an attempt of this copy whose answer was lost.
-      return isCurrentCopyOf(target);
+      if (findHeaders(target.key(), selectVersion(target)).isEmpty()) {
+        return Outcome.VERSION_DESTROYED;
+      }
+      if (statusCode == HttpURLConnection.HTTP_NOT_FOUND) {
+        throw e;
+      }
+      // The newer write may be an attempt of this one whose answer was lost.
+      return isCurrentCopyOf(target) ? Outcome.RESTORED : Outcome.NEWER_WRITE;
     }
   }
 
-  /** Returns whether the key's current version has the bytes and the metadata of {@code target}. */
+  /**
+   * Returns whether the key's current version has the bytes, metadata and tags of {@code target}.
+   */
   boolean isCurrentCopyOf(ListedVersion target) {
-    HttpHeaders current;
-    try {
-      current = client.sendRequest(HttpMethod.HEAD, target.key(), Map.of()).headers();
-    } catch (GatewayClient.RequestException e) {
-      if (e.getStatusCode() != HttpURLConnection.HTTP_NOT_FOUND) {
-        throw e;
-      }
+    HttpHeaders current = findHeaders(target.key(), Map.of()).orElse(null);
+    if (current == null || !current.firstValue("ETag").equals(Optional.of(target.etag()))) {
       return false;
     }
-    return current.firstValue("ETag").equals(Optional.of(target.etag()))
-        && selectMetadata(current).equals(getMetadata(target));
+    HttpHeaders original = findHeaders(target.key(), selectVersion(target)).orElse(null);
+    return original != null
+        && selectMetadata(current).equals(selectMetadata(original))
+        && readTags(target.key(), current).equals(readTags(target.key(), original));
+  }
+
+  /** The newest goes last, so that an interrupted run leaves the key for the next one. */
+  private void removeMarkers(KeyChange change, ListedVersion target) {
+    for (String markerId : change.markerIds().reversed()) {
+      client.sendRequest(
+          HttpMethod.DELETE,
+          target.key(),
+          Map.of(
+              "versionId",
+              markerId,
+              Extensions.IF_NEWEST_SEQUENCE,
+              change.newest().sequence(),
+              Extensions.IF_SEQUENCE_EXISTS,
+              target.sequence()));
+    }
   }
 
   /** Keeps the sizes of the parts, and so the ETag. One copy also could not exceed 5 GiB. */
@@ -145,11 +165,31 @@ record VersionRestorer(GatewayClient client) {
         .getChildText("ETag");
   }
 
-  private Map<String, String> getMetadata(ListedVersion version) {
-    return selectMetadata(
-        client
-            .sendRequest(HttpMethod.HEAD, version.key(), Map.of("versionId", version.versionId()))
-            .headers());
+  private static Map<String, String> selectVersion(ListedVersion version) {
+    return Map.of("versionId", version.versionId());
+  }
+
+  private Optional<HttpHeaders> findHeaders(String key, Map<String, String> query) {
+    try {
+      return Optional.of(client.sendRequest(HttpMethod.HEAD, key, query).headers());
+    } catch (GatewayClient.RequestException e) {
+      if (e.getStatusCode() != HttpURLConnection.HTTP_NOT_FOUND) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** Returns the tagging document of the version that {@code headers} describe, if it has tags. */
+  private Optional<String> readTags(String key, HttpHeaders headers) {
+    String versionId = headers.firstValue("x-amz-version-id").orElse("null");
+    return headers
+        .firstValue("x-amz-tagging-count")
+        .map(
+            _ ->
+                client
+                    .sendRequest(HttpMethod.GET, key, Map.of("tagging", "", "versionId", versionId))
+                    .body());
   }
 
   private static Map<String, String> selectMetadata(HttpHeaders headers) {

@@ -110,7 +110,9 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
   private static DeleteObject createDelete(
       VersionAccess versions, BucketRef bucket, Deletion deletion) {
     DeleteObject.Builder delete =
-        DeleteObject.newBuilder().setKey(deletion.key()).setCondition(deletion.condition());
+        DeleteObject.newBuilder()
+            .setKey(deletion.key())
+            .setCondition(versions.limitCondition(deletion.condition()));
     versions
         .resolveName(bucket, deletion.key(), deletion.versionName())
         .ifPresent(
@@ -154,6 +156,7 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
           case INDEX_STATUS_BUCKET_VERSIONED ->
               "Deleting a version of a versioned bucket needs action=delete-version";
           case INDEX_STATUS_PRECONDITION_FAILED -> "The object's ETag does not match the condition";
+          case INDEX_STATUS_SOURCE_CHANGED -> "The key lacks the version that the condition names";
           case INDEX_STATUS_OVERLOADED -> "The key's index shard is overloaded";
           default ->
               "Index shard %d did not confirm the deletion: status=%s".formatted(shardId, status);

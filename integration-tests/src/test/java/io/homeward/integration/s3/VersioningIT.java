@@ -31,10 +31,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeletedObject;
 import software.amazon.awssdk.services.s3.model.MFADelete;
@@ -452,11 +454,67 @@ class VersioningIT {
                 CLUSTER.getDirectory().toString());
 
     assertThat(exitCode).isOne();
-    assertThat(notices.toString()).contains("2 restored, 3 skipped because of a newer write");
+    assertThat(notices.toString()).contains("1 restored, 4 skipped because of a newer write");
     assertThat(List.of("a", "before-listing", "deleted", "parts", "same-bytes"))
         .map(key -> bucket.getText(key, null))
         .containsExactly("old", "concurrent", "concurrent", "concurrent", "bad");
     assertThat(client.listMultipartUploads(request -> request.bucket("race")).uploads()).isEmpty();
+  }
+
+  @Test
+  void undeleteRemovesNoMarkerOfAKeyThatChangedAfterItsListing() {
+    VersionedBucket bucket = createVersionedBucket("markers").withClient(CLUSTER.getClient("sin"));
+    List<String> keys = List.of("a", "deleted-again", "destroyed");
+    keys.forEach(key -> bucket.putText(key, "older"));
+    String destroyedId = bucket.putText("destroyed", "expected");
+    String asOf = markTime();
+    keys.forEach(key -> bucket.deleteVersion(key, null));
+    var output =
+        new ObservedWriter(
+            () -> {
+              bucket.deleteVersion("deleted-again", null);
+              bucket.deleteVersion("destroyed", destroyedId);
+            });
+
+    int exitCode =
+        HomewardCommand.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(new StringWriter()))
+            .execute(
+                "undelete",
+                "markers",
+                "--as-of",
+                asOf,
+                "--concurrency",
+                "1",
+                "--dir",
+                CLUSTER.getDirectory().toString());
+
+    assertThat(output.toString())
+        .contains(
+            "a\",\"outcome\":\"restored",
+            "deleted-again\",\"outcome\":\"newer_write",
+            "destroyed\",\"outcome\":\"version_destroyed");
+    assertThat(exitCode).isOne();
+    assertFails("NoSuchKey", () -> bucket.getText("destroyed", null));
+  }
+
+  @Test
+  void undeleteRestoresTheTagsOfEqualBytes() {
+    createVersionedBucket("tags");
+    Consumer<String> putTagged =
+        tags ->
+            client.putObject(
+                put -> put.bucket("tags").key("k").tagging(tags), RequestBody.fromString("clip"));
+    putTagged.accept("state=keep");
+    String asOf = markTime();
+    putTagged.accept("state=temporary");
+
+    CLUSTER.run("undelete", "tags", "--as-of", asOf).assertSuccess();
+
+    assertThat(client.getObjectTagging(get -> get.bucket("tags").key("k")).tagSet())
+        .singleElement()
+        .matches(tag -> tag.value().equals("keep"));
   }
 
   @Test

@@ -46,6 +46,19 @@ public final class Conditions {
         .build();
   }
 
+  /** Like {@link #parseWriteCondition}, for DeleteObject. */
+  public static WriteCondition parseDeleteCondition(HttpHeaders headers) {
+    WriteCondition condition = parseWriteCondition(headers);
+    String sequence = headers.get(Extensions.IF_SEQUENCE_EXISTS);
+    if (sequence == null) {
+      return condition;
+    }
+    long number = S3Request.parseNumber(Extensions.IF_SEQUENCE_EXISTS, sequence, 1, Long.MAX_VALUE);
+    return condition.toBuilder()
+        .setRequiredSource(SourceVersion.newBuilder().setNumber(number))
+        .build();
+  }
+
   /** Refuses a {@code value} without an ETag, since an empty list makes a write unconditional. */
   public static List<String> parseRequiredTags(String fieldName, @Nullable String value) {
     List<String> entityTags = value == null ? List.of() : EntityTags.parseList(value);

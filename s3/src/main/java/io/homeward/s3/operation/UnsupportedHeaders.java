@@ -73,7 +73,10 @@ public final class UnsupportedHeaders {
   /** The writes that apply each header. A read that does not apply one changes nothing. */
   private static final Map<String, Set<Operation>> WRITES_BY_HEADER =
       ImmutableMap.<String, Set<Operation>>builder()
-          .put(Extensions.IF_NEWEST_SEQUENCE, Set.of(COPY_OBJECT, COMPLETE_MULTIPART_UPLOAD))
+          .put(
+              Extensions.IF_NEWEST_SEQUENCE,
+              Set.of(COPY_OBJECT, COMPLETE_MULTIPART_UPLOAD, DELETE_OBJECT))
+          .put(Extensions.IF_SEQUENCE_EXISTS, Set.of(DELETE_OBJECT))
           .put(Extensions.METADATA_VERSION_ID, Set.of(CREATE_MULTIPART_UPLOAD))
           .put("if-match", CONDITIONAL_WRITES)
           .put("if-none-match", CONDITIONAL_WRITES)

@@ -7,7 +7,7 @@ public final class Extensions {
   /** A parameter of ListObjectVersions that adds the four elements below. */
   public static final String EXACT_VERSIONS = "x-amz-homeward-exact-versions";
 
-  /** The gateway's time, once per page. */
+  /** The time of the bucket's home, once per page. Below feature version 5 it is the gateway's. */
   public static final String NOW_MILLIS_ELEMENT = "NowMillis";
 
   /** LastModified has only whole seconds. */
@@ -20,10 +20,13 @@ public final class Extensions {
   public static final String SEQUENCE_ELEMENT = "Sequence";
 
   /**
-   * A header that makes a copy or a completion fail with 412 unless the key's newest version or
-   * delete marker has this sequence. An ETag would not show a write of the same bytes.
+   * A header that makes a copy, completion or delete fail with 412 unless the key's newest version
+   * or delete marker has this sequence. An ETag would not show a write of the same bytes.
    */
   public static final String IF_NEWEST_SEQUENCE = "x-amz-homeward-if-newest-sequence";
+
+  /** A header that makes the delete of a version fail with 412 unless the key has this sequence. */
+  public static final String IF_SEQUENCE_EXISTS = "x-amz-homeward-if-sequence-exists";
 
   /**
    * A header of CreateMultipartUpload: the id of the version of its key whose metadata the upload

@@ -87,7 +87,7 @@ public final class S3Exception extends RuntimeException {
       case BUCKET_EXISTS -> S3Error.BUCKET_ALREADY_OWNED_BY_YOU;
       case BUCKET_NOT_EMPTY -> S3Error.BUCKET_NOT_EMPTY;
       case INVALID_HOME_REGION -> S3Error.INVALID_LOCATION_CONSTRAINT;
-      case PRECONDITION_FAILED -> S3Error.PRECONDITION_FAILED;
+      case PRECONDITION_FAILED, SOURCE_CHANGED -> S3Error.PRECONDITION_FAILED;
       case INVALID_PART -> S3Error.INVALID_PART;
       case INVALID_PART_ORDER -> S3Error.INVALID_PART_ORDER;
       case PART_TOO_SMALL -> S3Error.ENTITY_TOO_SMALL;
@@ -95,7 +95,7 @@ public final class S3Exception extends RuntimeException {
       case INVALID_REQUEST -> S3Error.INVALID_REQUEST;
       case ACCESS_WITHDRAWN, ACCESS_DENIED -> S3Error.ACCESS_DENIED;
       case CLIENT_DISCONNECTED -> S3Error.REQUEST_TIMEOUT;
-      case SLOW_DOWN, SOURCE_CHANGED -> S3Error.SLOW_DOWN;
+      case SLOW_DOWN -> S3Error.SLOW_DOWN;
       case UNAVAILABLE -> S3Error.SERVICE_UNAVAILABLE;
     };
   }

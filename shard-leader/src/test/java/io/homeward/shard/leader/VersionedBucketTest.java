@@ -3,18 +3,25 @@ package io.homeward.shard.leader;
 import static io.homeward.shard.leader.SimulatedIndex.BUCKET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.VersioningState;
+import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.Query;
+import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ScanRequest;
+import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.object.ListPage;
 import io.homeward.protocol.object.ListQuery;
 import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.VersionId;
 import io.homeward.shard.leader.SimulatedIndex.Client;
 import io.homeward.shard.state.ShardQueries;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -25,6 +32,51 @@ import org.junit.jupiter.params.provider.ValueSource;
 class VersionedBucketTest {
   private final SimulatedIndex cluster = new SimulatedIndex();
   private final SimulatedScheduler scheduler = cluster.scheduler;
+
+  /** The key has 400 or 401 versions at every moment, which is more than a first scan returns. */
+  @Test
+  void takesTheVersionsOfAKeyFromOneScan() {
+    cluster.view.update(VersionedBucketTest::enableVersioning);
+    Client client = cluster.new Client(6);
+    scheduler.runFor(Duration.ofSeconds(2));
+    Deque<Long> versions = new ArrayDeque<>();
+    for (int index = 0; index < 400; index++) {
+      versions.add(client.put("key", "x").getVersion());
+    }
+    cluster.network.setExtraDelay(
+        message ->
+            Duration.ofMillis(
+                message.body() instanceof ShardRequest request && request.getQuery().hasScan()
+                    ? 1000
+                    : 0));
+
+    var listing = listVersions(client, ListQuery.newBuilder().setMaxEntryCount(1000));
+    scheduler.runFor(Duration.ofMillis(1300));
+    long newestVersion = client.put("key", "x").getVersion();
+    var oldest =
+        DeleteObject.newBuilder()
+            .setKey("key")
+            .setVersionId(VersionId.newBuilder().setNumber(versions.remove()));
+    scheduler.await(client.index.submitDeletes(client.sessionId, BUCKET, List.of(oldest.build())));
+
+    assertThat(scheduler.await(listing).getObjectsList())
+        .hasSize(400)
+        .anyMatch(object -> object.getInfo().getVersion() == newestVersion);
+  }
+
+  /** The index nodes' clocks are 1 to 5 minutes ahead, and the gateway's is behind. */
+  @Test
+  void aListingOfVersionsHasTheTimeOfTheHome() {
+    cluster.view.update(FeatureVersion::setLatest);
+    Client client = cluster.new Client(6);
+
+    long startMillis = scheduler.getEpochMillis();
+    ListPage page =
+        scheduler.await(listVersions(client, ListQuery.newBuilder().setMaxEntryCount(1)));
+
+    assertThat(page.getNowMillis())
+        .isBetween(startMillis + 60_000, scheduler.getEpochMillis() + 300_000);
+  }
 
   @Test
   void shardThatMissedTheChangeLogsItFromTheMap() {
@@ -86,13 +138,7 @@ class VersionedBucketTest {
     var query = ListQuery.newBuilder().setMaxEntryCount(pageSize);
     ListPage page;
     do {
-      var list = ScanRequest.newBuilder().setListsVersions(true).setQuery(query);
-      var request =
-          Query.newBuilder()
-              .setBucketId(BUCKET.bucketId())
-              .setMapVersion(BUCKET.mapVersion())
-              .setList(list);
-      page = scheduler.await(client.router.runQuery(1, request)).getPage();
+      page = scheduler.await(listVersions(client, query));
       page.getObjectsList()
           .forEach(object -> listed.add(object.getKey() + "@" + object.getInfo().getVersion()));
       query
@@ -101,6 +147,15 @@ class VersionedBucketTest {
     } while (page.getTruncated());
 
     assertThat(listed).isEqualTo(expected);
+  }
+
+  private static CompletableFuture<ListPage> listVersions(Client client, ListQuery.Builder query) {
+    var request =
+        Query.newBuilder()
+            .setBucketId(BUCKET.bucketId())
+            .setMapVersion(BUCKET.mapVersion())
+            .setList(ScanRequest.newBuilder().setListsVersions(true).setQuery(query));
+    return client.router.runQuery(2, request).thenApply(QueryResult::getPage);
   }
 
   private static void enableVersioning(ClusterMap.Builder map) {

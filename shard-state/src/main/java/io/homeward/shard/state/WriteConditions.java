@@ -15,9 +15,6 @@ final class WriteConditions {
 
   /** A key whose newest version is a delete marker counts as absent. */
   static IndexStatus evaluateOnCurrent(WriteCondition condition, KeyRows key) {
-    if (condition.hasRequiredSource() && !hasSource(key, condition.getRequiredSource())) {
-      return IndexStatus.INDEX_STATUS_SOURCE_CHANGED;
-    }
     return evaluateCondition(
         condition, key, key.findCurrent(), IndexStatus.INDEX_STATUS_NO_SUCH_KEY);
   }
@@ -30,6 +27,9 @@ final class WriteConditions {
 
   private static IndexStatus evaluateCondition(
       WriteCondition condition, KeyRows key, @Nullable ObjectRow row, IndexStatus missingStatus) {
+    if (condition.hasRequiredSource() && !hasSource(key, condition.getRequiredSource())) {
+      return IndexStatus.INDEX_STATUS_SOURCE_CHANGED;
+    }
     if (!hasNewestVersion(key, condition.getRequiredNewestVersion())) {
       return IndexStatus.INDEX_STATUS_PRECONDITION_FAILED;
     }

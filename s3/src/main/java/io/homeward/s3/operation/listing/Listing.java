@@ -131,7 +131,9 @@ public final class Listing {
             document.add("NextVersionIdMarker", page.getNextVersionMarker());
           }
           if (isExact) {
-            document.add(Extensions.NOW_MILLIS_ELEMENT, context.startMillis());
+            document.add(
+                Extensions.NOW_MILLIS_ELEMENT,
+                page.getNowMillis() == 0 ? context.startMillis() : page.getNowMillis());
           }
           page.getObjectsList().forEach(object -> describeVersion(document, object, isExact));
           return document;
@@ -181,7 +183,8 @@ public final class Listing {
                 query.getMaxEntryCount() == 0
                     ? fetchPage
                         .apply(access, query.toBuilder().setMaxEntryCount(1).build())
-                        .thenApply(_ -> ListPage.getDefaultInstance())
+                        .thenApply(
+                            page -> ListPage.newBuilder().setNowMillis(page.getNowMillis()).build())
                     : fetchPage.apply(access, query))
         .thenApply(
             page -> {

@@ -62,7 +62,7 @@ public final class DeleteOperations {
   private DeleteOperations() {}
 
   public static CompletableFuture<S3Response> deleteObject(RequestContext context) {
-    WriteCondition condition = Conditions.parseWriteCondition(context.getHeaders());
+    WriteCondition condition = Conditions.parseDeleteCondition(context.getHeaders());
     Deletion deletion =
         authorizeDeletion(context, context.getKey(), context.getVersionName(), condition);
     return context

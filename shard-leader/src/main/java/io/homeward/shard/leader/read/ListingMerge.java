@@ -3,6 +3,7 @@ package io.homeward.shard.leader.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.Query;
@@ -96,25 +97,40 @@ final class ListingMerge {
 
   private List<CompletableFuture<Void>> scanShortShards() {
     sortAndDeduplicate();
+    Map<Integer, Integer> keptCountsByShardId = new TreeMap<>();
+    List<Entry> merged = List.copyOf(entries);
+    lastEntriesByShardId.forEach(
+        (shardId, last) -> {
+          int endIndex = Collections.binarySearch(merged, last, ORDER) + 1;
+          if (endIndex < maxEntryCount) {
+            keptCountsByShardId.put(shardId, endIndex - discardIncompleteKey(last));
+          }
+        });
     List<CompletableFuture<Void>> scans = new ArrayList<>();
-    new TreeMap<>(lastEntriesByShardId)
-        .forEach(
-            (shardId, last) -> {
-              int missingCount =
-                  maxEntryCount - (Collections.binarySearch(entries, last, ORDER) + 1);
-              if (missingCount > 0) {
-                ScanRequest.Builder scan = query.getList().toBuilder();
-                scan.getQueryBuilder()
-                    .setStartAfterBytes(ByteString.copyFrom(last.name()))
-                    .setStartAfterUploadId(last.getUploadId())
-                    .clearStartAfterVersion();
-                if (last.getVersion() != 0) {
-                  scan.getQueryBuilder().getStartAfterVersionBuilder().setNumber(last.getVersion());
-                }
-                scans.add(scanShard(shardId, scan, missingCount));
-              }
-            });
+    keptCountsByShardId.forEach(
+        (shardId, keptCount) -> {
+          ScanRequest.Builder scan = query.getList().toBuilder();
+          if (keptCount > 0) {
+            scan.getQueryBuilder()
+                .setStartAfterBytes(ByteString.copyFrom(merged.get(keptCount - 1).name()))
+                .clearStartAfterUploadId()
+                .clearStartAfterVersion();
+          }
+          scans.add(scanShard(shardId, scan, maxEntryCount - keptCount));
+        });
     return scans;
+  }
+
+  /**
+   * The versions or uploads of one key must come from one scan, or the page could show a state that
+   * the key never had. Returns the number of entries that it has removed.
+   */
+  private int discardIncompleteKey(Entry last) {
+    int originalCount = entries.size();
+    if (last.getVersion() != 0 || !last.getUploadId().isEmpty()) {
+      entries.removeIf(entry -> Arrays.equals(entry.name(), last.name()));
+    }
+    return originalCount - entries.size();
   }
 
   private CompletableFuture<Void> scanShard(int shardId, ScanRequest.Builder scan, int entryCount) {
@@ -164,6 +180,10 @@ final class ListingMerge {
       if (last.getVersion() != 0) {
         page.getNextStartAfterVersionBuilder().setNumber(last.getVersion());
       }
+    }
+    if (query.getList().getListsVersions()
+        && router.getClusterView().getSnapshot().featureVersion() >= FeatureVersion.V5) {
+      page.setNowMillis(router.getScheduler().getEpochMillis());
     }
     ByteString packed = PackedObjects.encodeObjects(objects);
     var result = QueryResult.newBuilder();
