@@ -282,7 +282,18 @@ public final class Gateway implements ObjectStore {
 
   @Override
   public Optional<ExpirationDate> findAbortDate(Bucket bucket, UploadInfo upload) {
-    return getLifecycleRules(bucket).findAbortDate(upload);
+    long limitMillis =
+        context
+            .clusterView()
+            .getSnapshot()
+            .findSharedSettings()
+            .map(settings -> upload.getInitiatedMillis() + settings.getMultipartExpiryMillis())
+            .orElse(Long.MAX_VALUE);
+    return getLifecycleRules(bucket)
+        .findAbortDate(upload)
+        .map(
+            date ->
+                date.toBuilder().setDueMillis(Math.min(date.getDueMillis(), limitMillis)).build());
   }
 
   @Override

@@ -21,6 +21,15 @@ class LifecycleDocumentTest {
   }
 
   @Test
+  void returnsTheRulesToMinioClients() {
+    String rule = formatRule("r", "<Filter></Filter>", EXPIRATION);
+    startPut(rule).send().assertStatus(200);
+
+    assertThat(server.createRequest("GET", "/clips?lifecycle&withUpdatedAt=true").send().getText())
+        .contains(rule);
+  }
+
+  @Test
   void acceptsNamespaceDeclarations() {
     String filter = "<Filter xmlns='urn:s3' xmlns:xsi='urn:schema' xsi:type='Filter'/>";
 

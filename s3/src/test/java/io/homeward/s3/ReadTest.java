@@ -3,6 +3,7 @@ package io.homeward.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.protocol.encryption.EncryptionKind;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,39 @@ class ReadTest {
   @BeforeEach
   void storeObject() {
     server.store.putObject("k", "0123456789".getBytes(UTF_8));
+  }
+
+  @Test
+  void notModifiedHasTheOverriddenCacheHeaders() {
+    server
+        .createRequest("PUT", "/clips/cached")
+        .setHeader("cache-control", "max-age=99")
+        .setBody("clip")
+        .send()
+        .assertStatus(200);
+
+    server
+        .createRequest("GET", "/clips/cached?response-cache-control=no-cache")
+        .setHeader("if-none-match", "*")
+        .send()
+        .assertStatus(304)
+        .assertHeader("cache-control", "no-cache");
+  }
+
+  @Test
+  void aSharedCacheKeepsAnObjectApartByItsCustomerKey() {
+    server.store.putObject("secret", new byte[1]);
+    server.store.objects.compute(
+        "secret",
+        (_, object) ->
+            new InMemoryObjectStore.StoredObject(
+                object.info().toBuilder()
+                    .setEncryption(EncryptionKind.ENCRYPTION_KIND_CUSTOMER)
+                    .build(),
+                object.bytes()));
+
+    assertThat(server.createRequest("GET", "/clips/secret").send().headers().get("vary"))
+        .contains("x-amz-server-side-encryption-customer-key");
   }
 
   @ParameterizedTest

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -44,6 +45,35 @@ class TemporaryCredentialsTest {
   @BeforeEach
   void raiseFeatureVersion() {
     server.store.hasFeatureVersion4 = true;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"s3:GetObject, 403, ", "s3:GetObject*, 200, 1"})
+  void sessionCopiesAndCountsTagsOnlyIfItMayReadThem(
+      String action, int expectedStatus, String expectedCount) {
+    server
+        .createRequest("PUT", "/clips/k")
+        .setHeader("x-amz-tagging", "owner=a")
+        .setBody("clip")
+        .send()
+        .assertStatus(200);
+    AwsSessionCredentials session =
+        createSession(
+            ROOT,
+            "{'Effect': 'Allow', 'Action': ['s3:PutObject', 's3:GetObjectVersion', '%s'], 'Resource': '*'}"
+                .formatted(action));
+
+    startRequest(session, "PUT", "/clips/copy")
+        .setHeader("x-amz-copy-source", "clips/k")
+        .send()
+        .assertStatus(expectedStatus);
+    startRequest(session, "POST", "/clips/k?uploads")
+        .setHeader("x-amz-homeward-metadata-version-id", "null")
+        .send()
+        .assertStatus(expectedStatus);
+    assertThat(
+            startRequest(session, "HEAD", "/clips/k").send().headers().get("x-amz-tagging-count"))
+        .isEqualTo(expectedCount);
   }
 
   @Test

@@ -41,6 +41,13 @@ public record Caller(
     return false;
   }
 
+  /** Returns whether temporary credentials that may read the object may not read its tags. */
+  public boolean isDeniedTags(String bucketName, String key, boolean namesVersion) {
+    PolicyAction action =
+        namesVersion ? PolicyAction.GET_OBJECT_VERSION_TAGGING : PolicyAction.GET_OBJECT_TAGGING;
+    return session != null && !session.policy().allows(action, bucketName, key);
+  }
+
   /** Returns whether the caller has any grant in a bucket, and so may know that it exists. */
   public boolean canSeeBucket(String bucketName) {
     return accessKey != null

@@ -71,7 +71,10 @@ final class CrossOriginHandler {
         (response, rules) -> {
           if (rules.isPresent()) {
             rules.get().addHeaders(response.headers(), origin, request.method().name(), List.of());
-            response.setHeader(HttpHeaderNames.VARY, CorsRules.VARY_VALUE);
+            // An operation's own value includes these names.
+            response.setHeader(
+                HttpHeaderNames.VARY,
+                response.headers().get(HttpHeaderNames.VARY, CorsRules.VARY_VALUE));
           }
           return response;
         });

@@ -39,7 +39,7 @@ enum Operation {
   GET_BUCKET_LOCATION(Target.BUCKET, HttpMethod.GET, "location"),
   GET_BUCKET_ACL(Target.BUCKET, HttpMethod.GET, "acl"),
   GET_BUCKET_OWNERSHIP_CONTROLS(Target.BUCKET, HttpMethod.GET, "ownershipControls"),
-  GET_BUCKET_LIFECYCLE_CONFIGURATION(Target.BUCKET, HttpMethod.GET, "lifecycle"),
+  GET_BUCKET_LIFECYCLE_CONFIGURATION(Target.BUCKET, HttpMethod.GET, "lifecycle", "withUpdatedAt"),
   GET_BUCKET_TAGGING(Target.BUCKET, HttpMethod.GET, "tagging"),
   GET_PUBLIC_ACCESS_BLOCK(Target.BUCKET, HttpMethod.GET, "publicAccessBlock"),
   GET_BUCKET_POLICY_STATUS(Target.BUCKET, HttpMethod.GET, "policyStatus"),

@@ -166,8 +166,16 @@ public final class MultipartOperations {
     return context
         .authorize(Action.ACTION_READ)
         .thenCompose(
-            access -> context.store().findObjectParts(access, context.getKey(), versionName, 0, 0))
-        .thenApply(source -> upload.setMetadata(source.info().getMetadata()).build());
+            access ->
+                context
+                    .store()
+                    .findObjectParts(access, context.getKey(), versionName, 0, 0)
+                    .thenApply(
+                        source -> {
+                          TagOperations.checkTagsReadable(
+                              context, access, context.getKey(), versionName, source.info());
+                          return upload.setMetadata(source.info().getMetadata()).build();
+                        }));
   }
 
   private static XmlWriter describeParts(XmlWriter document, PartPage page) {

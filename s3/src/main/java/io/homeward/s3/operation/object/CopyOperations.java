@@ -235,7 +235,8 @@ public final class CopyOperations {
                     .thenCompose(
                         reader ->
                             CompletableFuture.completedFuture(reader)
-                                .thenRun(() -> checkSource(context, access, selection, reader))
+                                .thenRun(
+                                    () -> checkSource(context, access, source, selection, reader))
                                 .thenCompose(_ -> copy.apply(reader))
                                 .thenApply(
                                     response ->
@@ -264,7 +265,11 @@ public final class CopyOperations {
   }
 
   private static void checkSource(
-      RequestContext context, BucketAccess access, ByteSelection selection, ObjectReader reader) {
+      RequestContext context,
+      BucketAccess access,
+      Source source,
+      ByteSelection selection,
+      ObjectReader reader) {
     if (PayloadReader.findDeclaredSize(context.getHeaders()) > 0) {
       throw S3Error.INVALID_REQUEST.createException(
           "A request with x-amz-copy-source must have no body");
@@ -282,7 +287,7 @@ public final class CopyOperations {
           "x-amz-copy-source-range is outside the source's %d bytes", info.getSize());
     }
     if (!context.request().hasParameter("uploadId") && !TagOperations.replacesTags(context)) {
-      TagOperations.checkTagsReadable(access, info);
+      TagOperations.checkTagsReadable(context, access, source.key(), source.versionName(), info);
     }
     UploadOperations.checkUploadSize(reader.getSpan().orElseThrow().length());
   }

@@ -8,6 +8,7 @@ import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ReadIntent;
 import io.homeward.objectapi.RequestedEncryption;
 import io.homeward.protocol.cluster.Action;
+import io.homeward.protocol.encryption.EncryptionKind;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.s3.auth.CorsRules;
 import io.homeward.s3.operation.Conditions;
@@ -139,7 +140,10 @@ public final class ReadOperations {
       RequestContext context, BucketAccess access, ByteSelection selection, ObjectReader reader) {
     ObjectInfo info = reader.getInfo();
     if (!Conditions.evaluateReadConditions(context, access, "", info)) {
-      return createCacheableResponse(HttpResponseStatus.NOT_MODIFIED, access, info);
+      S3Response response = createCacheableResponse(HttpResponseStatus.NOT_MODIFIED, access, info);
+      // A cache replaces its stored headers by these.
+      overrideHeaders(context.request(), access, response.headers());
+      return response;
     }
     Span span = reader.getSpan().orElseThrow(() -> createUnsatisfiable(selection, info));
     boolean isPartial = !(selection instanceof ByteSelection.All) && span.length() > 0;
@@ -150,7 +154,7 @@ public final class ReadOperations {
     headers.set(HttpHeaderNames.CONTENT_LENGTH, span.length());
     headers.set(HttpHeaderNames.ACCEPT_RANGES, HttpHeaderValues.BYTES);
     MetadataHeaders.writeContentHeaders(headers, info.getMetadata());
-    TagOperations.writeCountHeader(headers, access, info);
+    TagOperations.writeCountHeader(context, headers, access, info);
     ExpirationHeaders.addExpiration(response, context, context.getKey(), info);
     if (isPartial) {
       headers.set(HttpHeaderNames.CONTENT_RANGE, formatContentRange(span, info));
@@ -195,7 +199,11 @@ public final class ReadOperations {
             .setHeader(
                 HttpHeaderNames.LAST_MODIFIED, HttpDates.format(info.getLastModifiedMillis()));
     MetadataHeaders.writeCacheHeaders(response.headers(), info.getMetadata());
-    if (!access.bucket().getCorsXml().isEmpty()) {
+    if (info.getEncryption() == EncryptionKind.ENCRYPTION_KIND_CUSTOMER) {
+      response.setHeader(
+          HttpHeaderNames.VARY,
+          CorsRules.VARY_VALUE + ", x-amz-server-side-encryption-customer-key");
+    } else if (!access.bucket().getCorsXml().isEmpty()) {
       // Even without an Origin, or a cache would serve this response to a cross-origin request.
       response.setHeader(HttpHeaderNames.VARY, CorsRules.VARY_VALUE);
     }

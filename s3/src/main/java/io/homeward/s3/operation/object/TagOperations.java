@@ -32,7 +32,8 @@ public final class TagOperations {
                 ReadOperations.findInfo(context, access)
                     .thenApply(
                         info -> {
-                          checkTagsReadable(access, info);
+                          checkTagsReadable(
+                              context, access, context.getKey(), context.getVersionName(), info);
                           XmlWriter document =
                               TagFormat.formatDocument(info.getMetadata().getTagsList());
                           return VersionHeaders.addReadVersion(
@@ -91,18 +92,31 @@ public final class TagOperations {
   }
 
   /** A public read may see an empty list, because the AWS CLI asks for it before a large copy. */
-  static void checkTagsReadable(BucketAccess access, ObjectInfo info) {
-    if (access.accessKey() == null && info.getMetadata().getTagsCount() > 0) {
+  public static void checkTagsReadable(
+      RequestContext context,
+      BucketAccess access,
+      String key,
+      String versionName,
+      ObjectInfo info) {
+    if (info.getMetadata().getTagsCount() > 0 && !mayReadTags(context, access, key, versionName)) {
       throw S3Error.ACCESS_DENIED.createException(
-          "A public policy does not allow reading or copying an object's tags");
+          "%s does not allow reading or copying this object's tags",
+          access.accessKey() == null ? "A public policy" : "The session policy");
     }
   }
 
-  static void writeCountHeader(HttpHeaders headers, BucketAccess access, ObjectInfo info) {
+  static void writeCountHeader(
+      RequestContext context, HttpHeaders headers, BucketAccess access, ObjectInfo info) {
     int tagCount = info.getMetadata().getTagsCount();
-    if (tagCount > 0 && access.accessKey() != null) {
+    if (tagCount > 0 && mayReadTags(context, access, context.getKey(), context.getVersionName())) {
       headers.set("x-amz-tagging-count", tagCount);
     }
+  }
+
+  private static boolean mayReadTags(
+      RequestContext context, BucketAccess access, String key, String versionName) {
+    return access.accessKey() != null
+        && !context.caller().isDeniedTags(access.bucket().getName(), key, !versionName.isEmpty());
   }
 
   private static List<Tag> parseHeader(RequestContext context) {
