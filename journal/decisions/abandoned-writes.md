@@ -48,6 +48,14 @@ In virtual time, with a round trip of 180 ms (`AbandonedWriteTest`):
 A write that follows another gateway's answer at once can take two round trips. Its gateway's bound trails the leader's
 clock by the one-way delay and a tenth of the sample's age.
 
+On real processes, `homeward bench --size 1KB --rate 300 --duration 10s` from a region 180 ms away, in three alternating
+runs. The machine's load average was 52 to 107 on 32 cores, so only whole round trips stand out. No upload failed.
+
+| Keys | Before: p50, ms | p99 | After: p50 | p99 |
+|---|---|---|---|---|
+| All new (`hot-prefix`) | 202, 193, 201 | 255, 208, 289 | 206, 200, 200 | 259, 237, 226 |
+| Overwrites (`zipf`) | 195, 195, 213 | 238, 219, 275 | 194, 195, 203 | 385, 389, 408 |
+
 ## Not covered
 
 A completion or an abort is not ordered against its upload's parts, nor an object against its bucket's settings. An abandoned

@@ -424,7 +424,11 @@ public final class Gateway implements ObjectStore {
         .thenCompose(
             _ ->
                 uploads.callInSession(
-                    access, (sessionId, bucket) -> index.createUpload(sessionId, bucket, upload)));
+                    access,
+                    (sessionId, bucket) -> {
+                      access.encryption().checkAllowedBy(bucket.settings());
+                      return index.createUpload(sessionId, bucket, upload);
+                    }));
   }
 
   @Override

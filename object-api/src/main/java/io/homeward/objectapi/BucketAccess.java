@@ -3,6 +3,7 @@ package io.homeward.objectapi;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.index.Requester;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param needsCurrentMap whether the request depends on more of the map than its own authorization.
  *     The index then refuses a map that lacks any revocation or CORS change.
- * @param requester what the events of a write say about its request
+ * @param describeRequester what the events of a write say about its request, given the bucket in
+ *     the map of each attempt
  */
 public record BucketAccess(
     Bucket bucket,
@@ -25,7 +27,7 @@ public record BucketAccess(
     Predicate<Bucket> allowsPublicRead,
     boolean needsCurrentMap,
     RequestedEncryption encryption,
-    Requester requester) {
+    Function<Bucket, Requester> describeRequester) {
   public BucketAccess(
       Bucket bucket,
       @Nullable AccessKey accessKey,
@@ -39,7 +41,7 @@ public record BucketAccess(
         allowsPublicRead,
         needsCurrentMap,
         RequestedEncryption.DEFAULT,
-        Requester.getDefaultInstance());
+        _ -> Requester.getDefaultInstance());
   }
 
   /** Creates the access that {@code accessKey} grants. */
@@ -55,24 +57,36 @@ public record BucketAccess(
         allowsPublicRead,
         /* needsCurrentMap= */ true,
         encryption,
-        requester);
+        describeRequester);
   }
 
   public BucketAccess withBucket(Bucket movedBucket) {
     return new BucketAccess(
-        movedBucket, accessKey, deadline, allowsPublicRead, needsCurrentMap, encryption, requester);
+        movedBucket,
+        accessKey,
+        deadline,
+        allowsPublicRead,
+        needsCurrentMap,
+        encryption,
+        describeRequester);
   }
 
   public BucketAccess withEncryption(RequestedEncryption requested) {
     return requested.equals(encryption)
         ? this
         : new BucketAccess(
-            bucket, accessKey, deadline, allowsPublicRead, needsCurrentMap, requested, requester);
+            bucket,
+            accessKey,
+            deadline,
+            allowsPublicRead,
+            needsCurrentMap,
+            requested,
+            describeRequester);
   }
 
-  public BucketAccess withRequester(Requester newRequester) {
+  public BucketAccess withRequester(Function<Bucket, Requester> describe) {
     return new BucketAccess(
-        bucket, accessKey, deadline, allowsPublicRead, needsCurrentMap, encryption, newRequester);
+        bucket, accessKey, deadline, allowsPublicRead, needsCurrentMap, encryption, describe);
   }
 
   /** Omits the secret. */

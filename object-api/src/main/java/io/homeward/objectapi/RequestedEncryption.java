@@ -1,6 +1,7 @@
 package io.homeward.objectapi;
 
 import com.google.protobuf.ByteString;
+import io.homeward.protocol.cluster.BucketSettings;
 
 /**
  * What a request says about encryption.
@@ -19,6 +20,19 @@ public record RequestedEncryption(boolean isRequired, ByteString customerKey) {
 
   public boolean hasCustomerKey() {
     return !customerKey.isEmpty();
+  }
+
+  public boolean isBlockedBy(BucketSettings settings) {
+    return hasCustomerKey() && settings.getEncryption().getBlocksCustomerKeys();
+  }
+
+  /** Throws {@code ACCESS_DENIED} if a bucket with {@code settings} refuses such writes. */
+  public void checkAllowedBy(BucketSettings settings) {
+    if (isBlockedBy(settings)) {
+      throw new ObjectStoreException(
+          ObjectStoreException.Reason.ACCESS_DENIED,
+          "The bucket's BlockedEncryptionTypes refuse uploads with a customer-provided key");
+    }
   }
 
   /** Omits the key. */

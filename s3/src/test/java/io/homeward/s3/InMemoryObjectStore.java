@@ -80,6 +80,9 @@ final class InMemoryObjectStore implements ObjectStore {
   volatile CompletableFuture<Void> requestAdmission = completedFuture(null);
   volatile boolean isAccessWithdrawnInShards;
 
+  /** Applies the changes that the gateway learns of only when a shard demands the current map. */
+  volatile Runnable refreshMap = () -> {};
+
   final Set<RequestKind> refusedKinds = ConcurrentHashMap.newKeySet();
 
   /** Their small writes are shed before the signature check. */
@@ -127,6 +130,9 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Void> confirmAccess(BucketAccess access) {
+    if (access.needsCurrentMap()) {
+      refreshMap.run();
+    }
     return isAccessWithdrawnInShards ? fail(Reason.ACCESS_WITHDRAWN) : completedFuture(null);
   }
 

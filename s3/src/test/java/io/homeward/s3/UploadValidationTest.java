@@ -31,7 +31,6 @@ class UploadValidationTest {
     startPut().setHeader(name, value).setBody(BODY).send().assertStatus(200);
   }
 
-  /** The key is 32 zero bytes, and {@code X-Forwarded-Proto} stands for a proxy that ends TLS. */
   @ParameterizedTest
   @CsvSource({
     "x-forwarded-proto, http, InvalidArgument",
@@ -44,17 +43,19 @@ class UploadValidationTest {
     "x-amz-server-side-encryption-customer-key-md5, AAAAAAAAAAAAAAAAAAAAAA==, InvalidArgument"
   })
   void refusesCustomerKeyWithOneWrongHeader(String name, String value, String code) {
-    server.store.hasFeatureVersion4 = true;
-    var put =
-        startPut()
-            .setBody(BODY)
-            .setHeader("x-forwarded-proto", "https")
-            .setHeader("x-amz-server-side-encryption-customer-algorithm", "AES256")
-            .setHeader("x-amz-server-side-encryption-customer-key", "A".repeat(43) + "=")
-            .setHeader("x-amz-server-side-encryption-customer-key-md5", "cLyPS3KoaSFGi/joRB3OUQ==");
+    var put = startPutWithCustomerKey();
     put.send().assertStatus(200);
 
     put.setHeader(name, value).send().assertError(400, code);
+  }
+
+  @Test
+  void refusesCustomerKeyOnlyWhileTheCurrentMapBlocksIt() {
+    setBlocksCustomerKeys(true);
+    startPutWithCustomerKey().send().assertError(403, "AccessDenied");
+
+    server.store.refreshMap = () -> setBlocksCustomerKeys(false);
+    startPutWithCustomerKey().send().assertStatus(200);
   }
 
   @ParameterizedTest
@@ -264,6 +265,26 @@ class UploadValidationTest {
         .setHeader("x-amz-trailer", "x-amz-checksum-crc32")
         .setHeader("content-encoding", "gzip,aws-chunked")
         .setChunkedBody(chunks);
+  }
+
+  /** The key is 32 zero bytes, and {@code X-Forwarded-Proto} stands for a proxy that ends TLS. */
+  private RawRequest startPutWithCustomerKey() {
+    server.store.hasFeatureVersion4 = true;
+    return startPut()
+        .setBody(BODY)
+        .setHeader("x-forwarded-proto", "https")
+        .setHeader("x-amz-server-side-encryption-customer-algorithm", "AES256")
+        .setHeader("x-amz-server-side-encryption-customer-key", "A".repeat(43) + "=")
+        .setHeader("x-amz-server-side-encryption-customer-key-md5", "cLyPS3KoaSFGi/joRB3OUQ==");
+  }
+
+  private void setBlocksCustomerKeys(boolean isBlocked) {
+    server.store.buckets.replaceAll(
+        (_, bucket) -> {
+          var changed = bucket.toBuilder();
+          changed.getSettingsBuilder().getEncryptionBuilder().setBlocksCustomerKeys(isBlocked);
+          return changed.build();
+        });
   }
 
   private RawRequest startPut() {

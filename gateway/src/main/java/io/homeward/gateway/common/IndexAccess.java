@@ -186,8 +186,9 @@ public final class IndexAccess {
         snapshot.getVersion(),
         sendsPrincipal ? principalId : 0,
         OptionalLong.of(access.deadline().startWait()),
+        bucket.getSettings(),
         snapshot.featureVersion() >= FeatureVersion.V4
-            ? access.requester()
+            ? access.describeRequester().apply(bucket)
             : Requester.getDefaultInstance(),
         access.deadline()::isClientConnected);
   }

@@ -195,6 +195,7 @@ public final class Upload<T> implements UploadSink<T> {
       Checksum checksum,
       List<ReplicaInfo> inspectedReplicas,
       long inspectedNanos) {
+    access.encryption().checkAllowedBy(bucket.settings());
     if (!session.acceptsUploads()) {
       return CompletableFuture.failedFuture(Failures.createSessionEnded());
     }
@@ -210,7 +211,8 @@ public final class Upload<T> implements UploadSink<T> {
             inspectedNanos - limitNanos >= 0 ? inspectedReplicas : List.of(),
             estimateTimeSinceLastByte(),
             inheritedSecret != null ? inheritedSecret : body.getSecret());
-    if (!bucket.homeRegion().equals(access.bucket().getHomeRegion())) {
+    if (!bucket.homeRegion().equals(access.bucket().getHomeRegion())
+        || needsEncryption(bucket, content)) {
       return mover.moveUpload(access, key, bucket, content, body.listExtents(), committer);
     }
     PendingWrite<T> write = committer.submitWrite(session.getId(), bucket, content);
@@ -219,6 +221,16 @@ public final class Upload<T> implements UploadSink<T> {
     }
     resolution = write.resolution();
     return session.watchForExpiry(write.answer());
+  }
+
+  /**
+   * Returns whether a client's plaintext was admitted before the bucket required encryption. A
+   * standby's copier has no access key, and its ciphertext comes without a secret.
+   */
+  private boolean needsEncryption(BucketRef bucket, Content content) {
+    return content.secret() == null
+        && bucket.settings().hasEncryption()
+        && access.accessKey() != null;
   }
 
   /** An unknown resolution leaves the extents unsettled, so that recovery decides (I7). */

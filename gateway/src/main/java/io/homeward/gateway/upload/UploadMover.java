@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Repeats an upload in its bucket's new home, after the former one has logged its refusal. An
  * extent belongs to one home, so the stored bytes are copied into new ones within their region.
+ * Plaintext is repeated in the same way, and encrypted, if its bucket has begun to require that.
  */
 record UploadMover(UploadService uploads, SourceReader sources, RegionSelector regions) {
 
@@ -30,6 +31,7 @@ record UploadMover(UploadService uploads, SourceReader sources, RegionSelector r
         access.bucket().toBuilder()
             .setId(moved.bucketId())
             .setHomeRegion(moved.homeRegion())
+            .setSettings(moved.settings())
             .build();
     return Failures.translate(
         committer

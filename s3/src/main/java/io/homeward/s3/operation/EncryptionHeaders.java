@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.concurrent.CompletableFuture;
 
 /** The headers of SSE-S3 and SSE-C. No message quotes a value, since it may be a key. */
 public final class EncryptionHeaders {
@@ -83,14 +84,23 @@ public final class EncryptionHeaders {
     }
   }
 
-  /** Returns {@code access} for a write with {@code requested}, unless the bucket blocks that. */
-  public static BucketAccess applyToWrite(BucketAccess access, RequestedEncryption requested) {
-    if (requested.hasCustomerKey()
-        && access.bucket().getSettings().getEncryption().getBlocksCustomerKeys()) {
-      throw S3Error.ACCESS_DENIED.createException(
-          "The bucket's BlockedEncryptionTypes refuse uploads with a customer-provided key");
+  /**
+   * Returns {@code access} for a write with {@code requested}, unless the bucket blocks that. A
+   * shard confirms the map before a refusal, as it does at the commit of an accepted write.
+   */
+  public static CompletableFuture<BucketAccess> applyToWrite(
+      RequestContext context, BucketAccess access, RequestedEncryption requested) {
+    if (!requested.isBlockedBy(access.bucket().getSettings())) {
+      return CompletableFuture.completedFuture(access.withEncryption(requested));
     }
-    return access.withEncryption(requested);
+    return context
+        .store()
+        .confirmAccess(access.requireCurrentMap())
+        .thenApply(
+            _ -> {
+              requested.checkAllowedBy(context.getLatestBucket(access).getSettings());
+              return access.withEncryption(requested);
+            });
   }
 
   /** Reports {@code kind}. With a customer's key, {@code requested} has been verified. */

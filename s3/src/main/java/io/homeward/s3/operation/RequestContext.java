@@ -69,6 +69,11 @@ public record RequestContext(
         .thenApply(this::addRequester);
   }
 
+  /** Returns the bucket from the gateway's map, which a shard may have had it refresh. */
+  public Bucket getLatestBucket(BucketAccess access) {
+    return store.findCachedBucket(access.bucket().getName()).orElse(access.bucket());
+  }
+
   /** Returns {@code access} with what an event says about this request. */
   public BucketAccess addRequester(BucketAccess access) {
     return Requesters.addRequester(this, access);

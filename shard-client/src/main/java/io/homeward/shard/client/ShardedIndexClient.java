@@ -1,6 +1,7 @@
 package io.homeward.shard.client;
 
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.common.WaitStage;
@@ -343,6 +344,9 @@ public final class ShardedIndexClient implements IndexClient {
 
   private Write.Builder createWrite(long sessionId, BucketRef bucket) {
     Write.Builder write = Write.newBuilder();
+    if (getSnapshot().featureVersion() >= FeatureVersion.V5) {
+      write.setFeatureVersion(getSnapshot().featureVersion());
+    }
     if (bucket.requester().getSerializedSize() > 0) {
       write.setRequester(bucket.requester());
     }

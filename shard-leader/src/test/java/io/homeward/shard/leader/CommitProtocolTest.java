@@ -233,6 +233,25 @@ class CommitProtocolTest {
     return Futures.collectAll(answers);
   }
 
+  /** After a resume a leader does not log this refusal, so the first copy could still pass. */
+  @Test
+  void reportsEndedSessionOnlyAfterTheDeadlineWhileAnotherCopyIsUnanswered() {
+    scheduler.await(client.router.fenceSession(shardId, client.sessionId));
+    var copyCount = new AtomicInteger();
+    cluster.network.setDropFilter(
+        message ->
+            message.body() instanceof ShardRequest request
+                && request.getCommand().hasWrite()
+                && copyCount.getAndIncrement() == 0);
+    long startNanos = scheduler.getNanoTime();
+
+    cluster.assertStatus(
+        client.startPut(client.createPut("key", "value")).answer(), INDEX_STATUS_SESSION_FENCED);
+
+    assertThat(Duration.ofNanos(scheduler.getNanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Deadlines.INDEX_REQUEST);
+  }
+
   @Test
   void refusedWriteNeverOvertakesLaterWrite() {
     SimulatedIndex.Client other = cluster.new Client(7);

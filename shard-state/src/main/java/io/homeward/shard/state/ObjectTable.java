@@ -1,6 +1,7 @@
 package io.homeward.shard.state;
 
 import com.google.common.collect.Lists;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.cluster.VersioningState;
@@ -192,8 +193,10 @@ final class ObjectTable {
     } else if (row != null) {
       destroyVersion(batch, time, key, row);
       describeVersion(row.getInfo(), changed);
-    } else if (!isVersioned) {
-      // As in Amazon S3, the delete of a missing key causes an event.
+    } else if (!isVersioned
+        && (key.findCurrent() == null || time.featureVersion() < FeatureVersion.V5)) {
+      // As in Amazon S3, the delete of a missing key causes an event. Before feature version 5, so
+      // did that of a missing version of a live key.
       changes.applyObjectChange(batch, time, key, KeyState.EMPTY, KeyState.EMPTY);
     }
     return status;

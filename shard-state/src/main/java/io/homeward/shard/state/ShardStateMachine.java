@@ -305,6 +305,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
       Fences.checkPrimary(
           fences.isBucketFenced(bucketId), bucket.getFailoverGeneration(), write.getMapVersion());
     }
+    WriteSettings.checkKnown(write, bucket);
     return switch (write.getMutationCase()) {
       case PUT_OBJECT ->
           write.getPutObject().getAwaitedNumber() != 0

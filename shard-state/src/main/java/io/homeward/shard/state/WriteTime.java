@@ -10,11 +10,13 @@ import io.homeward.protocol.index.Write;
  * @param nowMillis the wall clock of the leader that logged the write
  * @param tracksDates {@code Write.tracks_dates}
  * @param minimumDateMillis {@code Write.minimum_date_millis}
+ * @param featureVersion {@code Write.feature_version}
  */
 record WriteTime(
     long nowMillis,
     boolean tracksDates,
     long minimumDateMillis,
+    int featureVersion,
     ChangeCause cause,
     Requester requester) {
   WriteTime(long nowMillis, Write write) {
@@ -22,6 +24,7 @@ record WriteTime(
         nowMillis,
         write.getTracksDates(),
         write.getMinimumDateMillis(),
+        write.getFeatureVersion(),
         ChangeCauses.getCause(write),
         write.getRequester());
   }
@@ -31,11 +34,13 @@ record WriteTime(
         nowMillis,
         tracksDates,
         /* minimumDateMillis= */ 0,
+        /* featureVersion= */ 0,
         ChangeCause.CHANGE_CAUSE_INTERNAL,
         Requester.getDefaultInstance());
   }
 
   WriteTime withCause(ChangeCause newCause) {
-    return new WriteTime(nowMillis, tracksDates, minimumDateMillis, newCause, requester);
+    return new WriteTime(
+        nowMillis, tracksDates, minimumDateMillis, featureVersion, newCause, requester);
   }
 }

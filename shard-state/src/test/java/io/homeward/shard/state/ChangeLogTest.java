@@ -22,6 +22,7 @@ import io.homeward.protocol.index.ChangeRow;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.DeleteObject;
+import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.Requester;
 import io.homeward.protocol.index.Subscription;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeLogTest {
@@ -75,6 +77,32 @@ class ChangeLogTest {
         shard.createPut("key", 1).setCondition(WriteCondition.newBuilder().setIfAbsent(true)));
 
     assertThat(readRows(EVENTS)).hasSize(1);
+  }
+
+  /** An entry of an earlier feature version must apply as it does in the earlier release. */
+  @ParameterizedTest
+  @CsvSource({"5, 0", "0, 1"})
+  void deleteOfUnknownVersionAnnouncesNoRemovalOfLiveObject(int featureVersion, int eventCount) {
+    shard.putObject("key", 1);
+    subscribeToEvents(createRule());
+    Write.Builder write =
+        shard.createWrite(BUCKET_ID).setFeatureVersion(featureVersion).setMapVersion(100);
+    write.getDeleteObjectsBuilder().addObjects(TestShard.createVersionDelete("key", 12_345));
+
+    assertThat(shard.applyWrite(write).getDeleteStatusesList())
+        .containsExactly(IndexStatus.INDEX_STATUS_OK);
+    assertThat(readRows(EVENTS)).hasSize(eventCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, INDEX_STATUS_STALE_MAP", "0, INDEX_STATUS_OK"})
+  void refusesDeleteWithoutRequesterWhoseMapLacksTheRules(
+      int featureVersion, IndexStatus expected) {
+    subscribeToEvents(createRule());
+    Write.Builder write = shard.createWrite(BUCKET_ID).setFeatureVersion(featureVersion);
+    write.getDeleteObjectsBuilder().addObjectsBuilder().setKey("key");
+
+    assertThat(shard.applyWrite(write).getStatus()).isEqualTo(expected);
   }
 
   @Test

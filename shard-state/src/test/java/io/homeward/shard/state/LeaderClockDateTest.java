@@ -50,6 +50,7 @@ class LeaderClockDateTest {
             SLOW_CLOCK_MILLIS,
             true,
             ModificationDates.readBucketMillis(batch, 1),
+            /* featureVersion= */ 0,
             ChangeCause.CHANGE_CAUSE_PUT,
             Requester.getDefaultInstance());
 

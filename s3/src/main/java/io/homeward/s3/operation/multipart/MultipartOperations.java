@@ -54,7 +54,7 @@ public final class MultipartOperations {
             + UploadIds.createSuffix(upload.getChecksumAlgorithm()));
     return context
         .authorize(Action.ACTION_WRITE)
-        .thenApply(access -> EncryptionHeaders.applyToWrite(access, encryption))
+        .thenCompose(access -> EncryptionHeaders.applyToWrite(context, access, encryption))
         .thenCompose(
             access ->
                 inheritMetadata(context, upload)
@@ -78,7 +78,8 @@ public final class MultipartOperations {
           AmzHeaders.CHECKSUM_TYPE, ChecksumFormat.formatType(upload.getChecksumType()));
     }
     RequestedEncryption requested = access.encryption();
-    if (!requested.isRequired() && !context.store().encryptsByDefault(access.bucket())) {
+    if (!requested.isRequired()
+        && !context.store().encryptsByDefault(context.getLatestBucket(access))) {
       return response;
     }
     return EncryptionHeaders.addHeaders(

@@ -63,7 +63,7 @@ public final class CopyOperations {
     }
     return context
         .authorize(Action.ACTION_WRITE)
-        .thenApply(access -> EncryptionHeaders.applyToWrite(access, encryption))
+        .thenCompose(access -> EncryptionHeaders.applyToWrite(context, access, encryption))
         .thenCompose(
             access ->
                 mayBeSelfCopy
@@ -83,7 +83,7 @@ public final class CopyOperations {
     RequestedEncryption encryption = UploadEncryption.resolveForPart(context, uploadId);
     return context
         .authorize(Action.ACTION_WRITE)
-        .thenApply(access -> EncryptionHeaders.applyToWrite(access, encryption))
+        .thenCompose(access -> EncryptionHeaders.applyToWrite(context, access, encryption))
         .thenCompose(
             access ->
                 useSource(

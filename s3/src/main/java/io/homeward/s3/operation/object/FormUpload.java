@@ -164,7 +164,7 @@ public final class FormUpload {
     return context
         .accessControl()
         .authorize(caller, Action.ACTION_WRITE, bucketName, key, context.deadline())
-        .thenApply(access -> EncryptionHeaders.applyToWrite(access, encryption))
+        .thenCompose(access -> EncryptionHeaders.applyToWrite(context, access, encryption))
         .thenApply(context::addRequester)
         .thenCompose(
             access ->

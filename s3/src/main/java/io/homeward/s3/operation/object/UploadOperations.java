@@ -41,7 +41,7 @@ public final class UploadOperations {
     RequestedEncryption encryption = EncryptionHeaders.parseWrite(context, context.getHeaders());
     return context
         .authorize(Action.ACTION_WRITE)
-        .thenApply(access -> EncryptionHeaders.applyToWrite(access, encryption))
+        .thenCompose(access -> EncryptionHeaders.applyToWrite(context, access, encryption))
         .thenCompose(
             access ->
                 upload(
@@ -69,7 +69,7 @@ public final class UploadOperations {
     RequestedEncryption encryption = UploadEncryption.resolveForPart(context, uploadId);
     return context
         .authorize(Action.ACTION_WRITE)
-        .thenApply(access -> EncryptionHeaders.applyToWrite(access, encryption))
+        .thenCompose(access -> EncryptionHeaders.applyToWrite(context, access, encryption))
         .thenCompose(access -> requireChecksumOfUpload(context, access, uploadId))
         .thenCompose(
             access ->
