@@ -11,6 +11,7 @@ import io.homeward.common.DurableFiles;
 import io.homeward.common.FileExistence;
 import io.homeward.common.PrivateFiles;
 import io.homeward.consensus.IdentityFiles;
+import io.homeward.consensus.disk.MixedDirectories;
 import io.homeward.rpc.HistoryGuard;
 import io.homeward.server.config.RecordBinder;
 import io.homeward.server.config.Section;
@@ -104,8 +105,11 @@ public final class DataDirectory implements Closeable {
   /**
    * Returns the subdirectory of the index, even after a disk error. The replicas then report the
    * error, and retry until they can read or create the directory.
+   *
+   * @throws IOException if a backup was copied over later files
    */
-  Path prepareConsensusDirectory() {
+  Path prepareConsensusDirectory() throws IOException {
+    MixedDirectories.requireSingleGeneration(path.resolve(CONSENSUS_NAME));
     try {
       return createSubdirectory(CONSENSUS_NAME);
     } catch (IOException e) {

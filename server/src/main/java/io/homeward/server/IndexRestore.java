@@ -3,6 +3,7 @@ package io.homeward.server;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.homeward.consensus.disk.CopyDetector;
+import io.homeward.consensus.disk.MixedDirectories;
 import io.homeward.server.config.NodeConfig;
 import io.homeward.server.config.NodeRole;
 import java.io.IOException;
@@ -25,6 +26,7 @@ public final class IndexRestore {
     FileCreationMask.restrictToOwner();
     String clusterId = config.cluster().readInitialMap().getClusterId();
     try (var _ = DataDirectory.open(config.dataDirectory(), clusterId, config.node().id())) {
+      MixedDirectories.requireSingleGeneration(consensusDirectory);
       CopyDetector.markRestored(consensusDirectory);
     }
   }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.homeward.cluster.map.FileMapStore;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.disk.GroupDisk;
@@ -15,7 +17,9 @@ import io.homeward.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +60,34 @@ class IndexImportTest {
     IndexRestore.markRestored(config);
 
     assertThat(isPossiblyOld(config)).isTrue();
+  }
+
+  @Test
+  void refusesABackupThatWasCopiedOverLaterFiles() throws IOException {
+    NodeConfig config = createConfig();
+    Path backup = root.resolve("backup");
+    assertThat(isPossiblyOld(config)).isFalse();
+    copyFiles(config.dataDirectory(), backup);
+    assertThat(isPossiblyOld(config)).isFalse();
+
+    copyFiles(backup, config.dataDirectory());
+
+    assertThatThrownBy(() -> IndexRestore.markRestored(config))
+        .hasMessageContaining("Empty all directories");
+    assertThatThrownBy(() -> isPossiblyOld(config)).hasMessageContaining("Empty all directories");
+    MoreFiles.deleteDirectoryContents(config.dataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+    copyFiles(backup, config.dataDirectory());
+    assertThat(isPossiblyOld(config)).isTrue();
+  }
+
+  private static void copyFiles(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path copy = target.resolve(source.relativize(file));
+        Files.createDirectories(copy.getParent());
+        Files.copy(file, copy, StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
   }
 
   private static boolean isPossiblyOld(NodeConfig config) throws IOException {

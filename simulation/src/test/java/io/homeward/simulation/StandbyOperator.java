@@ -89,7 +89,7 @@ record StandbyOperator(SimulatedCluster cluster, String bucketName) {
     return inspectStandby()
         .thenApply(
             report ->
-                report.getState() == StandbyState.FOLLOWING
+                report.getStateWithBytes() == StandbyState.FOLLOWING
                     && report.hasReached(report.createCheckpoint())
                     && report.findCompleteMillis().isPresent()
                     && report.findAwaitedByteCount().orElseThrow() == 0

@@ -117,7 +117,7 @@ class StandbyRepairSimulationTest {
     cluster.timeline.runFor(Duration.ofSeconds(15));
 
     assertThatThrownBy(() -> cluster.await(operator.failOver("fra")))
-        .hasMessageContaining("only --accept-data-loss lets it take over");
+        .hasMessageContaining("state=REPAIRING");
   }
 
   @Test

@@ -64,7 +64,8 @@ public final class ShardCommands {
 
   @Command(
       name = "import",
-      description = "Copy the replicas of removed nodes into a stopped index node that lacks them.")
+      description =
+          "Copy the replicas of removed nodes into a stopped index node that lacks their commits.")
   static final class ImportReplicas implements Callable<Integer> {
     @Spec private CommandSpec spec;
 
@@ -80,10 +81,12 @@ public final class ShardCommands {
     public Integer call() throws IOException {
       Map<Integer, Path> sourcesByGroupId =
           IndexImport.importReplicas(configOption.readConfig(), sourceDirectories);
-      checkArgument(
-          !sourcesByGroupId.isEmpty(),
-          "directories=%s hold no intact replica that this node lacks",
-          sourceDirectories);
+      if (sourcesByGroupId.isEmpty()) {
+        spec.commandLine()
+            .getOut()
+            .printf(
+                "%s hold no intact replica that is later than this node's.%n", sourceDirectories);
+      }
       sourcesByGroupId.forEach(
           (groupId, source) ->
               spec.commandLine().getOut().printf("Imported shard %d from %s.%n", groupId, source));

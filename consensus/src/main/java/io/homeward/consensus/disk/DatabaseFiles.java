@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -22,6 +23,7 @@ import org.rocksdb.RocksDBException;
 final class DatabaseFiles {
   private static final String CURRENT_NAME = "CURRENT";
   private static final String LOCK_NAME = "LOCK";
+  private static final String MANIFEST_PATTERN = "MANIFEST-[0-9]+";
 
   private final Path directory;
   private final Supplier<List<Path>> listTables;
@@ -40,6 +42,17 @@ final class DatabaseFiles {
     return FileExistence.isPresent(directory.resolve(CURRENT_NAME))
         && (FileExistence.isPresent(directory.resolve(LOCK_NAME))
             || FileExistence.isPresent(directory.resolve("IDENTITY")));
+  }
+
+  /** Returns whether a later opening than the one that {@code CURRENT} names has left its files. */
+  static boolean hasLaterManifest(Path directory) throws IOException {
+    String currentName = readManifestPath(directory).getFileName().toString();
+    Comparator<String> byNumber =
+        Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+    return Directories.listChildren(directory).stream()
+        .map(file -> file.getFileName().toString())
+        .anyMatch(
+            name -> name.matches(MANIFEST_PATTERN) && byNumber.compare(name, currentName) > 0);
   }
 
   /** Unlike RocksDB's method, this does not create a missing {@code directory}. */
@@ -63,9 +76,9 @@ final class DatabaseFiles {
 
   private Optional<String> findMissingFile() throws IOException {
     try {
-      Path manifest = readManifestPath();
+      Path manifest = readManifestPath(directory);
       // RocksDB deletes a manifest or a table only after it has named the successor.
-      if (Files.notExists(manifest) && manifest.equals(readManifestPath())) {
+      if (Files.notExists(manifest) && manifest.equals(readManifestPath(directory))) {
         return describeAbsence(manifest);
       }
     } catch (NoSuchFileException _) {
@@ -77,9 +90,9 @@ final class DatabaseFiles {
         .flatMap(DatabaseFiles::describeAbsence);
   }
 
-  private Path readManifestPath() throws IOException {
+  private static Path readManifestPath(Path directory) throws IOException {
     String name = Files.readString(directory.resolve(CURRENT_NAME), ISO_8859_1).strip();
-    if (!name.matches("MANIFEST-[0-9]+")) {
+    if (!name.matches(MANIFEST_PATTERN)) {
       throw new NoSuchFileException(name);
     }
     return directory.resolve(name);

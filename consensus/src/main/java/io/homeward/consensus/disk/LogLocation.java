@@ -57,6 +57,11 @@ public record LogLocation(Path consensusDirectory, Optional<Path> configuredDire
     return configuredDirectory.map(_ -> consensusDirectory.resolve(POINTER_NAME));
   }
 
+  /** Returns where the log is now, whatever the setting says. */
+  Path getCurrentDirectory() throws IOException {
+    return findExternalDirectory().orElse(consensusDirectory).resolve(LOG_NAME);
+  }
+
   /** Returns the log's directory, after moving the log if the setting has changed. */
   Path prepareDirectory() throws IOException {
     Path pointer = consensusDirectory.resolve(POINTER_NAME);
@@ -71,7 +76,7 @@ public record LogLocation(Path consensusDirectory, Optional<Path> configuredDire
       }
       PrivateFiles.restrictToOwner(external.get());
     }
-    Path current = external.orElse(consensusDirectory).resolve(LOG_NAME);
+    Path current = getCurrentDirectory();
     Optional<Path> configured = configuredDirectory.map(Path::toAbsolutePath);
     if (external.map(Directories::getParent).equals(configured)) {
       return current;

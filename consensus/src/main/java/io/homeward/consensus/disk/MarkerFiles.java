@@ -11,10 +11,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 
 /** The empty files {@code marker-*} of a consensus directory, which no file copy can reproduce. */
@@ -71,13 +73,25 @@ record MarkerFiles(Path directory) {
       return Optional.empty();
     }
     MarkerIdentity marker = readIdentity(files.getFirst());
+    return !marker.getFileName().startsWith(COPY_PREFIX) && hasTimesOfCreation(marker)
+        ? Optional.of(marker)
+        : Optional.empty();
+  }
+
+  /** Returns whether one marker was created in this directory, and another copied into it. */
+  boolean hasOriginalBesideCopy() throws IOException {
+    Set<Boolean> kinds = new HashSet<>();
+    for (Path file : listMarkers()) {
+      kinds.add(hasTimesOfCreation(readIdentity(file)));
+    }
+    return kinds.size() == 2;
+  }
+
+  private static boolean hasTimesOfCreation(MarkerIdentity marker) {
     long creationNanos =
         marker.getBirthNanos() != 0 ? marker.getBirthNanos() : marker.getChangeNanos();
     Duration offset = Duration.ofNanos(creationNanos - marker.getModificationNanos());
-    boolean isUncopied =
-        !marker.getFileName().startsWith(COPY_PREFIX)
-            && offset.minus(MODIFICATION_TIME_OFFSET).abs().compareTo(TIME_TOLERANCE) <= 0;
-    return isUncopied ? Optional.of(marker) : Optional.empty();
+    return offset.minus(MODIFICATION_TIME_OFFSET).abs().compareTo(TIME_TOLERANCE) <= 0;
   }
 
   /** Makes {@link #hasOriginal} false for every hard link to {@code marker}, as in a backup. */

@@ -3,6 +3,7 @@ package io.homeward.consensus.disk;
 import com.alipay.sofa.jraft.entity.LogId;
 import io.homeward.common.DurableFiles;
 import io.homeward.consensus.ConsensusSettings;
+import io.homeward.consensus.jraft.Members;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
@@ -36,7 +37,8 @@ public final class ReplicaImporter {
 
   /**
    * Imports the best intact replica in {@code sources} of each group of which {@code directory} has
-   * no history. It only reads {@code sources}, and may be repeated after a failure.
+   * no history, or a shorter one from a backup. It only reads {@code sources}, and may be repeated
+   * after a failure.
    *
    * @return the source of each imported replica, by group id
    */
@@ -50,6 +52,7 @@ public final class ReplicaImporter {
                 .formatted(logDirectory));
       }
     }
+    MixedDirectories.requireSingleGeneration(directory);
     Path staging = directory.resolve(STAGING_NAME);
     try (var target = new NodeDisk(directory, settings)) {
       var importer = new ReplicaImporter(target);
@@ -103,16 +106,21 @@ public final class ReplicaImporter {
 
   private void importIfBetter(Path source, NodeDisk staged, int groupId) throws IOException {
     GroupDisk own = target.openGroup(groupId, _ -> {});
-    boolean isReplaceable =
-        own.findUnrepairedDamage().map(INTERRUPTION_CAUSE::equals).orElse(true)
-            && own.readSummary().lastId().getIndex() == 0;
-    if (!isReplaceable) {
+    if (!own.findUnrepairedDamage().map(INTERRUPTION_CAUSE::equals).orElse(true)) {
+      return;
+    }
+    // Every commit is on three disks, so two restored voters can both lack one.
+    LogSummary history = own.readSummary();
+    if (history.lastId().getIndex() > 0
+        && !target
+            .getCopyDetector()
+            .isPossiblyOld(groupId, Members.fromPeerIds(history.voters()))) {
       return;
     }
     GroupDisk candidate = staged.openGroup(groupId, _ -> {});
     candidate.diagnoseFailure();
     LogId lastId = candidate.readSummary().lastId();
-    if (lastId.compareTo(lastIdsByGroupId.getOrDefault(groupId, new LogId(0, 0))) <= 0) {
+    if (lastId.compareTo(lastIdsByGroupId.getOrDefault(groupId, history.lastId())) <= 0) {
       return;
     }
     Path groupDirectory = target.getGroupDirectory(groupId);

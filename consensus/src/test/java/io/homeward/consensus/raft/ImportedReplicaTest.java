@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.disk.CopyDetector;
 import io.homeward.consensus.disk.ReplicaImporter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +54,37 @@ class ImportedReplicaTest {
       cluster.callLeader(group -> group.setVoters(NEW_NODE_IDS));
       cluster.awaitVoters(NEW_NODE_IDS);
       cluster.assertConsistent(NEW_NODE_IDS);
+    }
+  }
+
+  @Test
+  void aRestoredVoterTakesTheCommitsThatOnlyRemovedVotersHave(@TempDir Path directory)
+      throws IOException {
+    List<Integer> nodeIds = List.of(4, 5, 6, 7, 8);
+    try (var cluster = new RaftTestCluster(directory)) {
+      cluster.createGroup();
+      cluster.assertConsistent(RaftTestCluster.FIVE_NODES);
+      List.of(4, 5).forEach(cluster::stopNode);
+      cluster.writeValues(10);
+      List.of(1, 2, 3).forEach(cluster::stopNode);
+      List<Path> sources = Stream.of(1, 2, 3).map(cluster::getDirectory).toList();
+      Path target = cluster.getDirectory(4);
+      assertThat(ReplicaImporter.importReplicas(target, ConsensusSettings.DEFAULTS, sources))
+          .as("import into a node that was not restored")
+          .isEmpty();
+
+      CopyDetector.markRestored(target);
+      assertThat(ReplicaImporter.importReplicas(target, ConsensusSettings.DEFAULTS, sources))
+          .containsOnlyKeys(7);
+
+      cluster.setPlacement(nodeIds);
+      nodeIds.forEach(nodeId -> cluster.startNode(nodeId, false));
+      awaitWithTimeout()
+          .until(() -> cluster.getStatus(4).state() == GroupStatus.State.AWAITING_CONSENT);
+      cluster.callAsync(4, ReplicatedGroup::forceResume).join();
+      cluster.callLeader(group -> group.setVoters(nodeIds));
+      cluster.awaitVoters(nodeIds);
+      cluster.assertConsistent(nodeIds);
     }
   }
 

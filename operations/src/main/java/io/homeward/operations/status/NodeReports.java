@@ -129,6 +129,17 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
         .toList();
   }
 
+  /** Returns the removed nodes that the best log of a waiting group names as its voters. */
+  List<String> listRemovedVoterNames(int groupId) {
+    return getReplicas(groupId).values().stream()
+        .filter(replica -> replica.getState().equals(State.AWAITING_CONSENT.name()))
+        .flatMap(replica -> replica.getUnavailableNodeIdsList().stream())
+        .distinct()
+        .filter(snapshot::isRemoved)
+        .map(this::getNameOrId)
+        .toList();
+  }
+
   /** Returns the running nodes whose replicas have a disk fault, or do not answer their group. */
   List<String> listUnresponsiveReplicaNames(int groupId) {
     Map<Integer, GroupState> replicas = getReplicas(groupId);

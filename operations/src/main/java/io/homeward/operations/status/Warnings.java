@@ -77,7 +77,11 @@ final class Warnings {
       } else if (group.state().equals(State.AWAITING_WITNESS.name())) {
         warnings.add(describeUnwitnessedGroup(group));
       } else if (group.state().equals(State.AWAITING_CONSENT.name())) {
-        warnings.add(describeIncompleteGroup(group));
+        List<String> removedNames = reports.listRemovedVoterNames(group.id());
+        warnings.add(
+            removedNames.isEmpty()
+                ? describeIncompleteGroup(group)
+                : describeRemovedVoters(group, removedNames));
       } else if (group.leader() == null) {
         warnings.add("Group %d has no reachable leader.".formatted(group.id()));
       }
@@ -191,6 +195,15 @@ final class Warnings {
         loss of what those disks held with `homeward shard force-resume --accept-data-loss`.\
         """
         .formatted(group.id());
+  }
+
+  private static String describeRemovedVoters(GroupStatus group, List<String> nodeNames) {
+    return """
+        Group %d was restored, and its removed voters %s may have acknowledged writes that the \
+        others lack. Run `homeward shard import` with their backups, unless you have, and then \
+        `homeward shard force-resume --accept-data-loss`.\
+        """
+        .formatted(group.id(), nodeNames);
   }
 
   private static String describeDivergedGroup(GroupStatus group, List<String> nodeNames) {

@@ -72,7 +72,7 @@ final class LeaderService implements AutoCloseable {
   private final Cancellable settingsFollower;
   private final Cancellable usageBackfill;
   private final Cancellable standbySweep;
-  private final Cancellable standbyRepair;
+  private final StandbyRepair standbyRepair;
   private final Cancellable checkpointLogger;
   private final Cancellable expiryTask;
   private boolean isClosed;
@@ -220,6 +220,17 @@ final class LeaderService implements AutoCloseable {
   private CompletableFuture<QueryResult> serveQuery(Query query) {
     if (query.getErasure().hasStartUploadNumber()) {
       return uploadExpiry.eraseRecords(query.getErasure().getStartUploadNumber());
+    }
+    if (query.getStandby().hasStandbyState()) {
+      // Read first, so that the awaited bytes include whatever a finished search has found.
+      boolean isRepairing = standbyRepair.isRepairing(query.getStandby().getBucketId());
+      return group.readInBackground(
+          ReadSize.MANY_ROWS,
+          store -> {
+            QueryResult.Builder result = ShardQueries.runQuery(store, query).toBuilder();
+            result.getStandbyBuilder().getStandbyStateBuilder().setIsRepairing(isRepairing);
+            return result.build();
+          });
     }
     if (query.getStandby().hasSourceState()) {
       return group
