@@ -403,6 +403,10 @@ final class Flow {
 
   private RequestPermit issuePermit(long nowNanos) {
     passStartCount++;
+    if (isShedding(nowNanos)) {
+      // The next arrival would otherwise find the quota exhausted, however late it comes.
+      var _ = isWithinQuota(passStartCount, getPassQuota());
+    }
     limit.recordStart();
     admissions.add(1, nowNanos);
     usualAdmissions.add(1, nowNanos);

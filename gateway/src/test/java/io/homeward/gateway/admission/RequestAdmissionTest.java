@@ -60,6 +60,21 @@ class RequestAdmissionTest {
     assertThat(client.getExcessMillis(99)).isLessThan(15);
   }
 
+  @Test
+  void stopsRefusingFewListingsAfterAnOverload() {
+    var client = new Client("key", RequestKind.LISTING, 300);
+    client.loopCount = 1;
+    runFor(20);
+    assertThat(client.refusedCount).isPositive();
+
+    client.restart(10);
+    runFor(10);
+    client.restart(10);
+    runFor(60);
+
+    assertThat(client.refusedCount).isZero();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"READ", "LISTING"})
   void shieldsUploadsFromStorm(RequestKind kind) {
