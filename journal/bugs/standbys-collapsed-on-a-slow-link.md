@@ -11,10 +11,11 @@ they took longer than their timeouts, of 3.5 s and 55 s, and the repetitions que
 
 **Fix.** A node has one `SharedWindow` per link for rows and one for bytes, in which the buckets and shards take turns. It settles at
 what the link delivers in 1 s and 2 s. A page of rows is at most half of the window. A background stream has no timeout of its own.
-A node's copiers also divide one allowance of queued rows and of polls.
+A node's copiers also divide one allowance of queued rows and of polls, and a home's standbys one of calls for checkpoints.
 
 **Test.** `ManyStandbysSimulationTest` and `SharedWindowTest`.
 
 **Cost.** A window starts small and doubles with each round trip. With over 40 copiers on a gateway, each polls less often than every
-200 ms: every 1.6 s with 100 standbys, 16 shards and five gateways. Two large objects can fill a gateway's window, and then delay the
+200 ms: every 1.6 s with 100 standbys, 16 shards and five gateways. Such a standby logs a checkpoint every 2 s, so `rows_complete_until` is
+that much older. Two large objects can fill a gateway's window, and then delay the
 bytes of its other buckets.

@@ -66,6 +66,32 @@ class ManyStandbysSimulationTest {
     assertThat(maxQueuedBytes).hasValueBetween(1, 10 * linkBytesPerSecond);
   }
 
+  @Test
+  void limitsTheCallsOfIdleStandbysAndStillLogsEveryCheckpoint() {
+    cluster.timeline.runUntil(cluster::isMapSpread, Duration.ofMinutes(1));
+    int shardCount = cluster.getNewestSnapshot().getShards(SimulatedCluster.HOME_REGION).size();
+    List<StandbyOperator> operators =
+        IntStream.range(0, 300 / shardCount)
+            .mapToObj(index -> fillBucket("bucket" + index, /* objectCount= */ 0, 0, 0))
+            .toList();
+    operators.forEach(
+        operator -> cluster.await(operator.addStandby(SimulatedCluster.THIRD_REGION)));
+    var callCount = new AtomicLong();
+    observeMessages(
+        message -> {
+          if (message.body() instanceof ShardRequest request
+              && request.getQuery().hasStandby()
+              && cluster.getRegion(message.targetNodeId()).equals(SimulatedCluster.HOME_REGION)) {
+            callCount.incrementAndGet();
+          }
+        });
+
+    cluster.timeline.runFor(Duration.ofSeconds(5));
+
+    assertThat(callCount).hasValueBetween(1, 5 * 900);
+    operators.forEach(StandbyOperator::waitForCatchUp);
+  }
+
   private void observeMessages(Consumer<Message> observer) {
     cluster.dropRules.add(
         message -> {

@@ -151,6 +151,24 @@ class ShardCallOverloadTest {
     assertThat(getDelayNanos(IndexQueue.LISTINGS) > SECOND_NANOS).isEqualTo(hasLeader);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {100, 7000})
+  void pacesCommitsOnlyIfTheyAreLargeAndMany(int commitBytes) {
+    var request = ShardRequest.newBuilder();
+    request
+        .getCommandBuilder()
+        .getWriteBuilder()
+        .getPutObjectBuilder()
+        .setKey("k".repeat(commitBytes));
+
+    for (int count = 0; count < 1000; count++) {
+      var _ = startCall(request.build());
+    }
+
+    assertThat(attempts.getFirst().trafficClass().isPaced()).isFalse();
+    assertThat(attempts.getLast().trafficClass().isPaced()).isEqualTo(commitBytes > 1000);
+  }
+
   private CompletableFuture<?> startCall(ShardRequest request) {
     long deadlineNanos = scheduler.getNanoTime() + Deadlines.INDEX_REQUEST.toNanos();
     return new ShardCall(new RecordingClient(), route, () -> request, deadlineNanos).start();

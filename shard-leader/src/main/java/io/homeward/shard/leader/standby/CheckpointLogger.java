@@ -21,10 +21,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Logs the time up to which each standby of a home has all rows. The leader of the home's first
@@ -34,6 +34,9 @@ import java.util.concurrent.CompletableFuture;
 public final class CheckpointLogger {
   private static final Duration INTERVAL = Duration.ofMillis(200);
   private static final int MAX_PENDING_COUNT = 64;
+
+  /** The unpaced calls to source shards in one interval. With more standbys, they take turns. */
+  private static final int MAX_INTERVAL_CALL_COUNT = 160;
 
   /** The checkpoints that one standby has yet to reach, oldest first. */
   private static final class Pending {
@@ -45,6 +48,7 @@ public final class CheckpointLogger {
   private final StandbyInspector inspector;
   private final ReplicatedGroup<Command, CommandResult> group;
   private final Map<Long, Pending> pendingByStandbyId = new HashMap<>();
+  private int nextPrimaryIndex;
 
   private CheckpointLogger(
       Shard shard, IndexRouter router, ReplicatedGroup<Command, CommandResult> group) {
@@ -63,20 +67,30 @@ public final class CheckpointLogger {
 
   /** Returns whether this home has a standby. A primary that does not answer delays no other. */
   private CompletableFuture<Boolean> startRounds(ClusterSnapshot snapshot) {
-    Set<Long> standbyIds = new HashSet<>();
-    for (Bucket primary : Standbys.listPrimaries(snapshot, shard.getHomeRegion())) {
-      long standbyId = primary.getSettings().getStandby().getId();
-      standbyIds.add(standbyId);
+    List<Bucket> primaries = Standbys.listPrimaries(snapshot, shard.getHomeRegion());
+    int callCount = 0;
+    for (int count = 0; count < primaries.size() && callCount < MAX_INTERVAL_CALL_COUNT; count++) {
+      nextPrimaryIndex %= primaries.size();
+      Bucket primary = primaries.get(nextPrimaryIndex++);
+      long standbyId = getStandbyId(primary);
       Pending pending = pendingByStandbyId.computeIfAbsent(standbyId, _ -> new Pending());
       if (pending.round.isDone()) {
+        callCount += snapshot.getShards(primary.getHomeRegion()).size();
         pending.round =
             inspector
                 .inspectStandby(primary)
                 .thenCompose(report -> logReached(standbyId, pending.checkpoints, report));
       }
     }
-    pendingByStandbyId.keySet().retainAll(standbyIds);
-    return completedFuture(!standbyIds.isEmpty());
+    pendingByStandbyId
+        .keySet()
+        .retainAll(
+            primaries.stream().map(CheckpointLogger::getStandbyId).collect(Collectors.toSet()));
+    return completedFuture(!primaries.isEmpty());
+  }
+
+  private static long getStandbyId(Bucket primary) {
+    return primary.getSettings().getStandby().getId();
   }
 
   private CompletableFuture<?> logReached(
