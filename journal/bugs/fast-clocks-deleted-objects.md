@@ -16,8 +16,12 @@ and of five more nodes per region:
   `HomewardClocksDisagree` pages.
 - A silent node's last reading stays, and a starting node waits up to 10 s for every reading.
 - It follows the home's corrected clock at no more than twice the monotonic rate. After a jump ahead,
-  either the new time is wrong, or the dates from before it are too early. Nodes report such a jump to their
-  peers, since one that restarted has not seen it.
+  either the new time is wrong, or the dates from before it are too early. The wait is at most 14 days, or a home
+  that started in 1970 would never expire again.
+- The first version kept a jump in the memory of the nodes that saw it, and a second independent test showed that restarting those two
+  expired new objects. Now each node adopts its peers' trusted time, and saves it during a jump. They exchange the time, not the
+  jump's length, which would survive the clocks' return.
+  Each exchange loses its latency, which prolongs the wait by about 1% in the simulation.
 
 A wider median was rejected: one bad time server can hold any majority. So was a clock that never jumps, since a
 home that starts with the wrong time would then keep it.

@@ -283,7 +283,12 @@ public final class NodeRuntime implements AutoCloseable {
       shutdown.add("clock survey", (AutoCloseable) survey.start(rpc)::cancel);
     }
     var agreement =
-        new ClockAgreement(config.toMapEntry(), mapCopy::getSnapshot, wallClock, controlClient);
+        new ClockAgreement(
+            config.toMapEntry(),
+            mapCopy::getSnapshot,
+            wallClock,
+            controlClient,
+            new ClockJumpFile(directory.getPath()));
     shutdown.add("clock agreement", (AutoCloseable) agreement.start(rpc, meters)::cancel);
     describeClockFault = agreement::describeFault;
     GroupHost groupHost =

@@ -35,8 +35,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Sets the time by which an index node may delete data: that of the slowest clock among its
  * region's index nodes and some nodes of every region. While those differ by more than {@link
- * #MAX_SPREAD}, there is no such time. A jump of the region's time is trusted only once as much
- * time has elapsed, because it is wrong itself, or the dates from before it are. Runs on the
+ * #MAX_SPREAD}, there is no such time. Nor is there one after a {@link ClockJump}. Runs on the
  * client's scheduler.
  */
 public final class ClockAgreement {
@@ -56,7 +55,7 @@ public final class ClockAgreement {
   /** Besides the region's own index nodes. */
   private static final int MAX_PEER_COUNT_PER_REGION = 5;
 
-  private record Sample(ClockReading reading, long receivedMillis) {}
+  private record Sample(long systemMillis, long receivedMillis) {}
 
   private record NodeTime(String nodeName, long epochMillis) {}
 
@@ -70,21 +69,22 @@ public final class ClockAgreement {
   /** A silent node's sample stays, so a fault cannot leave only the wrong clocks to agree. */
   private final Map<Integer, Sample> samplesByNodeId = new HashMap<>();
 
-  /** Follows the corrected clock, but at no more than twice the monotonic clock's rate. */
-  private long trustedMillis = Long.MAX_VALUE / 2;
-
-  private long trustedAtMillis;
-  private long untrustedJumpMillis;
+  private final ClockJump jump;
   private volatile String fault = "";
 
   public ClockAgreement(
-      Node self, Supplier<ClusterSnapshot> snapshots, WallClock clock, RpcClient client) {
+      Node self,
+      Supplier<ClusterSnapshot> snapshots,
+      WallClock clock,
+      RpcClient client,
+      ClockJump.Store store) {
     this.self = self;
     this.snapshots = snapshots;
     this.clock = clock;
     this.client = client;
     scheduler = client.getScheduler();
     startMillis = getMonotonicMillis();
+    jump = new ClockJump(store, startMillis);
   }
 
   /** A node without the index role only answers. */
@@ -107,10 +107,20 @@ public final class ClockAgreement {
   }
 
   private ClockReading readClock() {
-    return ClockReading.newBuilder()
-        .setSystemMillis(clock.getSystemMillis())
-        .setUntrustedJumpMillis(untrustedJumpMillis)
-        .build();
+    var reading = ClockReading.newBuilder().setSystemMillis(clock.getSystemMillis());
+    if (clock.isConfirmed() && self.getRolesList().contains(Role.ROLE_INDEX)) {
+      reading.setTrustedMillis(
+          jump.advanceTrustedMillis(clock.getEpochMillis(), getMonotonicMillis()));
+    }
+    return reading.build();
+  }
+
+  private void addSample(Node peer, ClockReading reading) {
+    samplesByNodeId.put(peer.getId(), new Sample(reading.getSystemMillis(), getMonotonicMillis()));
+    // A node that restarted during a jump has not seen it.
+    if (reading.hasTrustedMillis() && peer.getRegion().equals(self.getRegion())) {
+      jump.adoptTrustedMillis(reading.getTrustedMillis(), getMonotonicMillis());
+    }
   }
 
   private void surveyClocks() {
@@ -119,12 +129,9 @@ public final class ClockAgreement {
     for (Node peer : peers) {
       client
           .call(peer.getId(), READ_CLOCK, Empty.getDefaultInstance(), OPTIONS)
-          .thenAccept(
-              reading ->
-                  samplesByNodeId.put(peer.getId(), new Sample(reading, getMonotonicMillis())));
+          .thenAccept(reading -> addSample(peer, reading));
     }
     if (clock.isConfirmed()) {
-      followJump();
       compareClocks(peers);
     }
   }
@@ -148,30 +155,22 @@ public final class ClockAgreement {
     return peers;
   }
 
-  private void followJump() {
-    long nowMillis = getMonotonicMillis();
-    long correctedMillis = clock.getEpochMillis();
-    trustedMillis = Math.min(correctedMillis, trustedMillis + 2 * (nowMillis - trustedAtMillis));
-    trustedAtMillis = nowMillis;
-    untrustedJumpMillis = correctedMillis - trustedMillis;
-  }
-
   private void compareClocks(List<Node> peers) {
     long nowMillis = getMonotonicMillis();
     List<NodeTime> times = new ArrayList<>();
     times.add(new NodeTime(self.getName(), clock.getSystemMillis()));
-    // A node that restarted after a jump has not seen it.
-    long jumpMillis = untrustedJumpMillis;
     for (Node peer : peers) {
       Sample sample = samplesByNodeId.get(peer.getId());
       if (sample != null) {
-        long ageMillis = nowMillis - sample.receivedMillis();
-        times.add(new NodeTime(peer.getName(), sample.reading().getSystemMillis() + ageMillis));
-        if (peer.getRegion().equals(self.getRegion())) {
-          jumpMillis = Math.max(jumpMillis, sample.reading().getUntrustedJumpMillis() - ageMillis);
-        }
+        times.add(
+            new NodeTime(
+                peer.getName(), sample.systemMillis() + nowMillis - sample.receivedMillis()));
       }
     }
+    long correctedMillis = clock.getEpochMillis();
+    long trustedMillis = jump.advanceTrustedMillis(correctedMillis, nowMillis);
+    long jumpMillis = correctedMillis - trustedMillis;
+    jump.saveIfDue(jumpMillis > MAX_SPREAD.toMillis(), nowMillis);
     NodeTime slowest = Collections.min(times, comparingLong(NodeTime::epochMillis));
     NodeTime fastest = Collections.max(times, comparingLong(NodeTime::epochMillis));
     setFault(findFault(slowest, fastest, jumpMillis));
@@ -179,7 +178,7 @@ public final class ClockAgreement {
         times.size() <= peers.size() && nowMillis - startMillis < FIRST_READING_TIMEOUT.toMillis();
     clock.setAgreedMillis(
         fault.isEmpty() && !awaitsReadings
-            ? OptionalLong.of(Math.min(slowest.epochMillis(), clock.getEpochMillis() - jumpMillis))
+            ? OptionalLong.of(Math.min(slowest.epochMillis(), trustedMillis))
             : OptionalLong.empty());
   }
 

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,22 @@ class ClockAgreementTest {
   private final Map<Integer, SimulatedScheduler> processes = new HashMap<>();
   private final Map<Integer, WallClock> clocks = new HashMap<>();
   private final Map<Integer, ClockAgreement> agreements = new HashMap<>();
+
+  private final Map<Integer, MemoryStore> stores = new HashMap<>();
+
+  private static final class MemoryStore implements ClockJump.Store {
+    private OptionalLong savedMillis = OptionalLong.empty();
+
+    @Override
+    public OptionalLong loadTrustedMillis() {
+      return savedMillis;
+    }
+
+    @Override
+    public void saveTrustedMillis(OptionalLong trustedMillis) {
+      savedMillis = trustedMillis;
+    }
+  }
 
   @BeforeEach
   void startCluster() {
@@ -79,7 +96,7 @@ class ClockAgreementTest {
     restartNodes(1);
     assertSuspended("have jumped ahead");
 
-    timeline.runFor(SKEW);
+    timeline.runFor(SKEW.plusMinutes(5));
 
     assertAgreedTime(SKEW);
   }
@@ -92,6 +109,17 @@ class ClockAgreementTest {
     setSkew(3, Duration.ZERO);
 
     assertSuspended("have jumped ahead");
+    for (int nodeId = 1; nodeId <= INDEX_NODE_COUNT; nodeId++) {
+      stores.remove(nodeId);
+      restartNodes(nodeId);
+    }
+    assertSuspended("have jumped ahead");
+    restartNodes(1, 2, 3, 4, 5);
+    assertSuspended("have jumped ahead");
+
+    timeline.runFor(SKEW.plusMinutes(5));
+    assertAgreedTime(Duration.ZERO);
+    assertThat(stores.values()).allMatch(store -> store.loadTrustedMillis().isEmpty());
   }
 
   @Test
@@ -124,7 +152,13 @@ class ClockAgreementTest {
               timeline::getNanoTime);
       SimulatedNetwork.Endpoint endpoint = network.addNode(nodeId, process);
       Node node = view.getSnapshot().getNode(nodeId);
-      var agreement = new ClockAgreement(node, view::getSnapshot, clock, endpoint);
+      var agreement =
+          new ClockAgreement(
+              node,
+              view::getSnapshot,
+              clock,
+              endpoint,
+              stores.computeIfAbsent(nodeId, _ -> new MemoryStore()));
       agreement.start(endpoint, new SimpleMeterRegistry());
       if (nodeId <= INDEX_NODE_COUNT) {
         new ClockSynchronizer(node, view::getSnapshot, clock, endpoint).start(endpoint);
