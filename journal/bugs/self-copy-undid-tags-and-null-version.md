@@ -18,11 +18,14 @@ copy starts again. It carries the tags themselves, since a fingerprint could col
 
 | Write | Reads | Its condition |
 |---|---|---|
-| Copy onto its own key, from the current or `null` version | Bytes, metadata, tags | The version's number and tags; for a current source, that it is current |
-| Copy from a numbered version or another key; part copy | The same | None. The write does not replace its source, so no change of the source is undone. |
+| Copy onto its own key | Bytes, metadata, tags | The version's number and tags; for a current source without a numbered id, that it is current |
+| Copy from another key; part copy | The same | None. The write does not replace its source, so no change of the source is undone. |
 | Expiry | Number, tags, successor's date, retained versions, rules | All of them (`Expiries.isUnchanged`) |
 | The standby's copy of bytes | The awaited row | Its number, which is never reused |
 | `undelete` | See [its own entry](undelete-reported-wrong-outcomes.md) | |
+
+The first fix left out numbered sources, as restores. A second independent test showed that such a copy of the current version still
+undid tag changes, and revived a version that was deleted by its id.
 
 **Cost.** Such a copy's commit carries up to ten tags twice. It needs feature version 5.
 

@@ -14,6 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events between the lookup of a copy's source and its commit. */
 class CopyRaceTest {
@@ -24,13 +26,14 @@ class CopyRaceTest {
     putObject("old");
   }
 
-  @Test
-  void keepsTagsThatChangeDuringTheCopy() {
+  @ParameterizedTest
+  @ValueSource(strings = {"clips/k", "clips/k?versionId=v0123456789abcdef"})
+  void keepsTagsThatChangeDuringTheCopy(String source) {
     server.store.hasFeatureVersion4 = true;
     var tag = Tag.newBuilder().setKey("state").setValue("keep").build();
     runBeforeCommits(1, () -> server.store.setObjectTags(null, "k", "", List.of(tag)));
 
-    createSelfCopy().send().assertStatus(200);
+    createSelfCopy().setHeader("x-amz-copy-source", source).send().assertStatus(200);
 
     assertThat(server.store.objects.get("k").info().getMetadata().getTagsList())
         .containsExactly(tag);

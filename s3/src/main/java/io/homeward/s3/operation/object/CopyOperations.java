@@ -53,11 +53,9 @@ public final class CopyOperations {
     ObjectMetadata newMetadata = parseReplacementMetadata(headers);
     WriteCondition condition = Conditions.parseWriteCondition(headers);
     RequestedEncryption encryption = EncryptionHeaders.parseWrite(context, headers);
-    // A copy of a numbered version onto its own key restores it, and so may replace any other.
     boolean mayBeSelfCopy =
         source.bucketName().equals(context.request().bucketName())
-            && source.key().equals(context.getKey())
-            && !VersionNames.isNumbered(source.versionName());
+            && source.key().equals(context.getKey());
     if (mayBeSelfCopy && source.versionName().isEmpty()) {
       checkSelfCopy(newMetadata, encryption);
     }
@@ -109,12 +107,15 @@ public final class CopyOperations {
     Function<ObjectReader, CompletableFuture<S3Response>> copy =
         reader -> {
           ObjectInfo info = reader.getInfo();
-          if (!info.getIsNoncurrent()) {
+          // A copy of a numbered or noncurrent version restores it, and so may replace any other.
+          boolean isRestore =
+              info.getIsNoncurrent() || VersionNames.isNumbered(source.versionName());
+          if (!isRestore) {
             checkSelfCopy(newMetadata, access.encryption());
             isSourceCurrent.set(true);
           }
           WriteCondition keyCondition =
-              info.getIsNoncurrent() ? condition : Conditions.requireVersion(condition, info);
+              isRestore ? condition : Conditions.requireVersion(condition, info);
           return copyToObject(
               context,
               access,
