@@ -86,4 +86,8 @@ for (const IncludeVersion of [false, true]) {
     markerKeys.map((key) => key.replace(/\/[cd]$/, "/")),
   );
 }
-await writer.removeObjects(BUCKET, markerKeys);
+await writer.removeObjects(
+  BUCKET,
+  markerKeys.map((name) => ({ name })),
+);
+assert.deepEqual(await listKeys(), []);

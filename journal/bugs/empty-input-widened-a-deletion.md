@@ -22,6 +22,10 @@ bucket, and made `undelete` and `standby recover` change all keys. An empty
 `x-amz-homeward-metadata-version-id` was ignored. All are refused now. Bucket and session policies,
 `If-Match`, the parameter `versionId` and `Policy=` of AssumeRole already refused empty values.
 
+**What the first fix broke.** A second independent test showed that minio-js writes `<VersionId/>` for every entry of a
+listing, and then deleted nothing. For its `User-Agent` the element still means the current object, so an
+empty id that its caller passes cannot be told apart.
+
 **Cost.** A script that passes an empty prefix on purpose must omit the option. A rule with an empty `And` that
 an earlier release has stored still selects everything.
 

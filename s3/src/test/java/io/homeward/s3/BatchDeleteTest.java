@@ -15,6 +15,20 @@ class BatchDeleteTest {
 
   @RegisterExtension final TestServer server = new TestServer();
 
+  @Test
+  void takesTheEmptyVersionIdOfMinioJsForAbsent() {
+    server.createRequest("PUT", "/clips/a").setBody("clip").send().assertStatus(200);
+
+    server
+        .createRequest("POST", "/clips?delete")
+        .setHeader("user-agent", "MinIO (linux; x64) minio-js/8.0.7")
+        .setBody("<Delete><Object><Key>a</Key><VersionId/></Object></Delete>")
+        .send()
+        .assertStatus(200);
+
+    server.createRequest("HEAD", "/clips/a").send().assertStatus(404);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"<VersionId/>", "<VersionId> </VersionId>"})
   void refusesEmptyVersionId(String element) {

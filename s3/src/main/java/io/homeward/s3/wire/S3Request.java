@@ -103,6 +103,10 @@ public record S3Request(
     return null;
   }
 
+  public boolean isFromMinioJs() {
+    return headers.get(HttpHeaderNames.USER_AGENT, "").contains("minio-js/");
+  }
+
   public boolean hasParameter(String name) {
     return findParameter(name) != null;
   }

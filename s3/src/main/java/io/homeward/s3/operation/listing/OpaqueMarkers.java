@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Utf8;
 import com.google.common.io.BaseEncoding;
 import io.homeward.s3.wire.S3Request;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.regex.Pattern;
 
 /**
@@ -23,7 +22,7 @@ final class OpaqueMarkers {
   private OpaqueMarkers() {}
 
   static boolean isRequiredBy(S3Request request) {
-    return request.headers().get(HttpHeaderNames.USER_AGENT, "").contains("minio-js/");
+    return request.isFromMinioJs();
   }
 
   /** Returns whether {@code key} can be its own marker. */

@@ -189,12 +189,16 @@ public final class DeleteOperations {
     }
 
     List<String> entityTags = Conditions.parseRequiredTags("The element ETag", object.entityTag());
+    String versionId = object.versionId();
+    // minio-js writes an empty element for an entry without a version.
+    boolean isCurrent =
+        versionId == null || (versionId.isEmpty() && context.request().isFromMinioJs());
     return authorizeDeletion(
         context,
         key,
-        object.versionId() == null
+        isCurrent
             ? VersionNames.CURRENT
-            : VersionNames.checkExplicitName(object.versionId().strip()),
+            : VersionNames.checkExplicitName(Strings.nullToEmpty(versionId).strip()),
         WriteCondition.newBuilder().addAllIfMatchEtags(entityTags).build());
   }
 
