@@ -271,12 +271,9 @@ public final class ClusterNode implements AutoCloseable {
         new StandbyFailover(view, callerUpdater, leases, shardControl, scheduler),
         new NotificationTargets(callerUpdater),
         new Topology(view, callerUpdater, health),
-        keyId ->
+        precondition ->
             createServices(
-                callerUpdater.withPrecondition(AccessKeys.requireValidKey(keyId, scheduler)),
-                shardControl,
-                enforcer,
-                deleter));
+                callerUpdater.withPrecondition(precondition), shardControl, enforcer, deleter));
   }
 
   /** The map's leader may not reach a standby, so its home's first shard leader takes part. */

@@ -6,6 +6,8 @@ import io.homeward.cluster.bucket.StandbyFailover;
 import io.homeward.cluster.bucket.StandbyService;
 import io.homeward.cluster.notification.NotificationTargets;
 import io.homeward.cluster.topology.Topology;
+import io.homeward.protocol.cluster.ClusterMapOrBuilder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The changes of the map that clients and operators request. */
@@ -16,9 +18,9 @@ public record ClusterServices(
     StandbyFailover failover,
     NotificationTargets notificationTargets,
     Topology topology,
-    Function<String, ClusterServices> createRestricted) {
-  /** Returns services whose changes commit only while the access key {@code keyId} is valid. */
-  public ClusterServices restrictToKey(String keyId) {
-    return createRestricted.apply(keyId);
+    Function<Consumer<ClusterMapOrBuilder>, ClusterServices> createRestricted) {
+  /** Returns services whose changes are proposed only to maps that meet {@code precondition}. */
+  public ClusterServices withPrecondition(Consumer<ClusterMapOrBuilder> precondition) {
+    return createRestricted.apply(precondition);
   }
 }

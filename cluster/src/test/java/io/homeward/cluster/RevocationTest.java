@@ -34,7 +34,10 @@ class RevocationTest {
   @ValueSource(ints = {0, 50, 100, 150, 200, 250, 300, 400})
   void commitsNoChangeAfterTheRevocationOfItsCaller(int delayMillis) {
     String keyId = createKey(ADMIN_TEMPLATE).getId();
-    ClusterServices caller = cluster.getServices(EDGE_NODE_ID).restrictToKey(keyId);
+    ClusterServices caller =
+        cluster
+            .getServices(EDGE_NODE_ID)
+            .withPrecondition(AccessKeys.requireValidKey(keyId, cluster.scheduler));
     var policyChange = caller.buckets().setPolicy(TestMaps.BUCKET_NAME, "public");
     cluster.scheduler.runFor(Duration.ofMillis(delayMillis));
 
@@ -50,7 +53,11 @@ class RevocationTest {
   @Test
   void refusesAChangeThatFollowsItsCallersRevocationInOneProposal() {
     String keyId = createKey(ADMIN_TEMPLATE).getId();
-    AccessKeys callerKeys = cluster.getServices(1).restrictToKey(keyId).accessKeys();
+    AccessKeys callerKeys =
+        cluster
+            .getServices(1)
+            .withPrecondition(AccessKeys.requireValidKey(keyId, cluster.scheduler))
+            .accessKeys();
     var earlierChange = cluster.getBuckets(1).setShipHomeFirst(TestMaps.BUCKET_NAME, true);
 
     var revocation = callerKeys.revokeKey(keyId);

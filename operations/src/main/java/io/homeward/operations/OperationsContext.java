@@ -2,9 +2,11 @@ package io.homeward.operations;
 
 import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.ClusterServices;
+import io.homeward.cluster.access.AccessKeys;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.common.Futures;
 import io.homeward.operations.api.AdminException;
+import io.homeward.operations.http.AdminForwarder;
 import io.homeward.operations.http.AdminRouter;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.relocation.ReplicationAdmin;
@@ -31,11 +33,15 @@ public record OperationsContext(
 
   /**
    * Returns the services for the request that this thread handles. None of their changes commits
-   * after the revocation of its key.
+   * after the revocation of its key, or after the node that forwarded it has answered with an
+   * error.
    */
   @Override
   public ClusterServices services() {
-    return services.restrictToKey(AdminRouter.getCaller().getId());
+    Runnable checkSender = AdminForwarder.getSenderCheck();
+    return services.withPrecondition(
+        AccessKeys.requireValidKey(AdminRouter.getCaller().getId(), rpc.getScheduler())
+            .andThen(_ -> checkSender.run()));
   }
 
   public ClusterSnapshot getSnapshot() {

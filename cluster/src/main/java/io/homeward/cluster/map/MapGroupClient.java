@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the leader of the map group, and installs every map that it returns in the local copy. */
 public final class MapGroupClient implements ClusterView {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(3800);
+  /** A proposal never applies later than this after it was made. */
+  public static final Duration REQUEST_TIMEOUT = Duration.ofMillis(3800);
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(30);
 
   /** The next voter is asked after this long, while the earlier call may still succeed. */

@@ -3,6 +3,8 @@ package io.homeward.operations.http;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.ClusterNode;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.common.Futures;
 import io.homeward.operations.api.AdminException;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Runs the admin API's changes on an index node. That node checks the admin credentials itself, so
@@ -42,20 +45,40 @@ public final class AdminForwarder {
 
   private static final int MAX_RUNNING_REQUEST_COUNT = 256;
 
+  private static final ScopedValue<Runnable> SENDER_CHECK = ScopedValue.newInstance();
+
   private final ClusterNode cluster;
+  private final ForwardingLeases leases;
   private final RpcClient client;
   private final Semaphore permits = new Semaphore(MAX_RUNNING_REQUEST_COUNT);
 
   public AdminForwarder(ClusterNode cluster, RpcClient client) {
     this.cluster = cluster;
     this.client = client;
+    leases = new ForwardingLeases(client);
+  }
+
+  /** Returns what throws once a node that forwarded this thread's request may have given up. */
+  public static Runnable getSenderCheck() {
+    return SENDER_CHECK.orElse(() -> {});
   }
 
   /** Passes the requests that other nodes forward to {@code router}, if this is an index node. */
   public void serveRequests(RpcServer server, AdminRouter router) {
-    if (isIndexNode()) {
-      server.register(FORWARD, client.getScheduler(), (_, request) -> runRequest(router, request));
+    if (!isIndexNode()) {
+      leases.serveRenewals(server);
+      return;
     }
+    server.register(
+        FORWARD,
+        client.getScheduler(),
+        (senderNodeId, request) ->
+            request.getLeaseId() == 0
+                ? runRequest(router, request, () -> {})
+                : leases.holdLease(
+                    senderNodeId,
+                    request.getLeaseId(),
+                    check -> runRequest(router, request, check)));
   }
 
   /** Returns whether this node must forward changes. */
@@ -65,13 +88,22 @@ public final class AdminForwarder {
 
   /** Sends a JSON POST request once, and blocks until this node's map has its effect. */
   HttpReply forwardRequest(AdminRequest request) {
+    long leaseId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    boolean hasLeases = cluster.getView().getSnapshot().featureVersion() >= FeatureVersion.V5;
     ForwardedAdminRequest forwarded =
         ForwardedAdminRequest.newBuilder()
+            .setLeaseId(hasLeases ? leaseId : 0)
             .setUri(request.uri())
             .setAuthorization(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""))
             .setBody(ByteString.copyFrom(request.body()))
             .build();
-    ForwardedAdminReply reply = client.call(chooseIndexNode(), FORWARD, forwarded, OPTIONS).join();
+    ForwardedAdminReply reply =
+        Futures.startOn(
+                client.getScheduler(),
+                () ->
+                    leases.grantLease(
+                        leaseId, () -> client.call(chooseIndexNode(), FORWARD, forwarded, OPTIONS)))
+            .join();
     // The change has been made, so a failed refresh must not turn the reply into an error.
     cluster.getView().refreshToVersion(reply.getMapVersion()).exceptionally(_ -> null).join();
     return new HttpReply(
@@ -94,7 +126,7 @@ public final class AdminForwarder {
   }
 
   private CompletableFuture<ForwardedAdminReply> runRequest(
-      AdminRouter router, ForwardedAdminRequest forwarded) {
+      AdminRouter router, ForwardedAdminRequest forwarded, Runnable checkSender) {
     var request =
         new AdminRequest(
             HttpMethod.POST,
@@ -109,7 +141,11 @@ public final class AdminForwarder {
           new AdminException(AdminException.UNAVAILABLE, "Too many admin requests are running"));
     }
     return CompletableFuture.supplyAsync(
-            () -> encodeReply(router.handleRequest(request)), Thread::startVirtualThread)
+            () ->
+                encodeReply(
+                    ScopedValue.where(SENDER_CHECK, checkSender)
+                        .call(() -> router.handleRequest(request))),
+            Thread::startVirtualThread)
         .whenComplete((_, _) -> permits.release());
   }
 
