@@ -18,7 +18,7 @@ widened by omission. `bin/homeward` selects UTF-8 where the locale is ASCII, and
 an undecodable argument of any command.
 
 **The same mistake elsewhere.** `--prefix ''`, as from an unset variable, gave `key create` the whole
-bucket, and made `undelete` and `standby recover` change all keys. An empty
+bucket, and made `undelete` and `standby recover` change all keys. `--actions ,` granted the default actions. An empty
 `x-amz-homeward-metadata-version-id` was ignored. All are refused now. Bucket and session policies,
 `If-Match`, the parameter `versionId` and `Policy=` of AssumeRole already refused empty values.
 

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -80,7 +81,7 @@ public final class KeyCommands {
         split = ",",
         description =
             "Of read, write, delete, list, delete-version and manage (default: the first four).")
-    private List<String> actions = List.of();
+    private @Nullable List<String> actions;
 
     @Option(names = "--description", paramLabel = "TEXT", description = "What the key is for.")
     private String description = "";
@@ -91,11 +92,12 @@ public final class KeyCommands {
           Booleans.countTrue(isAdmin, isMonitoring, !buckets.isEmpty()) == 1,
           "Give either --admin, --monitoring or at least one --bucket");
       checkArgument(
-          !buckets.isEmpty() || (prefixes.isEmpty() && actions.isEmpty()),
+          !buckets.isEmpty() || (prefixes.isEmpty() && actions == null),
           "--prefix and --actions need a --bucket");
+      checkArgument(actions == null || !actions.isEmpty(), "--actions names no action");
       List<String> grantedPrefixes = prefixes.isEmpty() ? List.of("") : prefixes;
       List<String> grantedActions =
-          actions.isEmpty() ? List.of("read", "write", "delete", "list") : actions;
+          actions == null ? List.of("read", "write", "delete", "list") : actions;
       List<Scope> scopes =
           buckets.stream()
               .flatMap(
