@@ -24,14 +24,24 @@ Leaving the empty primary open, and having `recover` copy the objects over, woul
 So the leader compares the primary, the standby and the removed copies that are not closed yet:
 
 1. The copy that was a primary in the latest generation wins, and otherwise the latest standby with rows. If only some shards of the primary are marked, it stays, since the others take writes.
-2. Another copy with rows is frozen, unless the winner was a complete primary and that copy followed it. `lost-writes` and `recover` then apply.
+2. Another copy with rows is frozen, unless the winner was a complete primary and that copy followed it. `lost-writes` and `recover` then apply,
+   but what only an older copy has is `UNKNOWN`.
 3. A removed copy from which a rolled-back primary awaits bytes becomes its leaving standby again.
 4. If the primary's home is lost and it has no standby, a removed copy that was restored as a primary takes over. One that was a standby becomes that again.
 
 A shard begins to purge a removed copy only once every shard of the primary answers that it is unmarked.
 
+## Wrong guesses
+
+An independent test by a model found three in the first version. `RestoredCopiesSimulationTest` and `CopyRolesTest` cover them.
+
+- A backup can contain a mark. An old reconciliation cleared it although the shard had missed a further failover, and so opened an outdated primary. Each missed failover now renews the mark.
+- Every version that only a frozen copy had counted as recoverable. If that copy was the older one, `recover` revived what clients had deleted.
+- The map's primary can be a purged copy in the restored backup, and became a standby that refused every batch. The bucket now gets a new standby.
+
 ## Not covered
 
+- An intact standby that is still being seeded outranks an older complete one, which is only frozen.
 - A backup that is taken during a failover's attempt has logged it, although the standby may have lagged then.
 - A restore below feature version 5, or before the leader's first round at that version.
 - A former primary that was frozen at the backup, and resynced since, releases the replaced bytes that it held.

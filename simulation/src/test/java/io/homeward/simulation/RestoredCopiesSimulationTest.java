@@ -239,6 +239,39 @@ class RestoredCopiesSimulationTest {
   }
 
   @Test
+  void recoversNothingFromACopyThatIsOlderThanThePrimary() {
+    addStandby("fra");
+    takeBackup();
+    failOver("fra");
+    await(operator.connect("fra").deleteObject(KEYS.getFirst()));
+    operator.waitForCatchUp();
+
+    restoreBackup("fra");
+
+    assertThat(await(operator.readLostWrites(operator.getProcess("sin"), /* recovers= */ true)))
+        .containsExactly(KEYS.getFirst() + " UNKNOWN");
+    assertThat(listNumbers()).hasSize(KEYS.size() - 1);
+  }
+
+  @Test
+  void undoesAFailoverToAStandbyThatWasFrozenAtTheBackup() {
+    addStandby("fra");
+    takeBackup();
+    failOver("fra");
+    restoreBackup("fra");
+    await(operator.putObject("sin", "later"));
+    takeBackup();
+    await(operator.getProcess("sin").standbys().resyncStandby(TestMaps.BUCKET_NAME, true));
+    operator.waitForCatchUp();
+    failOver("fra");
+
+    restoreBackup("sin", "fra");
+
+    assertServedBy("sin");
+    await(operator.readObject("usw", "later"));
+  }
+
+  @Test
   void givesNoNumberOfALostWriteToAnother() {
     takeBackup();
     addStandby("fra");

@@ -146,7 +146,7 @@ final class StandbyCommands {
           states.count("CONFLICT"));
       if (states.contains("UNKNOWN")) {
         printNotice(
-            "The former primary lacks versionCount=%d, but may have been rolled back, so no client need have deleted them. Keep them."
+            "Only one copy has versionCount=%d. The former primary may have been rolled back, so it is unknown whether clients have deleted them. Delete none."
                 .formatted(states.count("UNKNOWN")));
       }
     }

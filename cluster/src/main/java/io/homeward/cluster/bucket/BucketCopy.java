@@ -61,7 +61,7 @@ record BucketCopy(long id, String region, List<CopyState> shards) {
     return shards.stream().allMatch(shard -> !shard.getHasRows() || shard.getHasStream());
   }
 
-  private long getGeneration() {
+  long getGeneration() {
     return shards.stream()
         .map(CopyState::getRole)
         .mapToLong(

@@ -1,5 +1,6 @@
 package io.homeward.cluster.bucket;
 
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.HomeNumbers;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.protocol.cluster.Abandonment;
@@ -9,6 +10,7 @@ import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.StandbyBucket;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +36,8 @@ record CopyRoles(
   static Optional<CopyRoles> assignRoles(
       Bucket bucket, BucketCopy current, List<BucketCopy> others) {
     List<BucketCopy> copies =
-        Stream.concat(Stream.of(current), others.stream().filter(copy -> !copy.isClosed()))
-            .filter(copy -> !copy.shards().isEmpty())
+        Stream.concat(Stream.of(current), others.stream())
+            .filter(copy -> !copy.shards().isEmpty() && !copy.isClosed())
             .toList();
     if (current.shards().isEmpty()) {
       // Its home is lost. A removed standby is outdated, so it takes over only with consent.
@@ -60,7 +62,7 @@ record CopyRoles(
     BucketCopy best =
         current.isPartlyRolledBack()
             ? current
-            : copies.stream().max(BucketCopy.BY_COMPLETENESS).orElseThrow();
+            : copies.stream().max(BucketCopy.BY_COMPLETENESS).orElse(current);
     return Optional.of(selectStandby(bucket, copies, best));
   }
 
@@ -107,6 +109,7 @@ record CopyRoles(
       HomeNumbers.recordNumber(map, primary.region(), settings.getMinimumNumber());
     }
     if (standby == null) {
+      replaceStandby(map, changed);
       return;
     }
     StandbyBucket.Builder next =
@@ -120,7 +123,10 @@ record CopyRoles(
                         && !Standbys.hasStandby(bucket)
                         && primary.awaitsBytesAfterRollback());
     if (isFrozen && !next.hasAbandonment()) {
-      next.setAbandonment(Abandonment.newBuilder().setHasDisjointNumbers(true));
+      next.setAbandonment(
+          Abandonment.newBuilder()
+              .setHasDisjointNumbers(true)
+              .setIsOutdated(standby.getGeneration() < primary.getGeneration()));
     }
     settings.setStandby(next);
     if (!next.hasAbandonment()) {
@@ -128,12 +134,25 @@ record CopyRoles(
     }
   }
 
+  /** A bucket keeps a standby, although the restored disks have only a purged copy for it. */
+  private void replaceStandby(ClusterMap.Builder map, Bucket.Builder changed) {
+    var snapshot = new ClusterSnapshot(map.build());
+    Standbys.streamCopies(bucket)
+        .map(Bucket::getHomeRegion)
+        .filter(region -> Standbys.hasStandby(bucket) && !region.equals(primary.region()))
+        .filter(region -> !snapshot.isRegionLost(region))
+        .findFirst()
+        .ifPresent(
+            region ->
+                StandbyService.createStandby(
+                    map, changed, region, new SplittableRandom(map.getVersion())));
+  }
+
   void logChange() {
     LOG.warn(
-        "After a comparison of its copies, bucket={} has its primary in region={} and its standby in region={}, with isFrozen={}",
+        "After a comparison of its copies, bucket={} has its primary in region={}, and isStandbyFrozen={}",
         bucket.getName(),
         primary.region(),
-        standby == null ? "none" : standby.region(),
         isFrozen);
   }
 

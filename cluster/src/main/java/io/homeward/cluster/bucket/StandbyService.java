@@ -74,7 +74,7 @@ public final class StandbyService {
             return;
           }
           checkNewStandby(new ClusterSnapshot(map.build()), bucket.build(), region);
-          createStandby(map, bucket, region);
+          createStandby(map, bucket, region, random);
         });
   }
 
@@ -192,7 +192,8 @@ public final class StandbyService {
         });
   }
 
-  private void createStandby(ClusterMap.Builder map, Bucket.Builder bucket, String region) {
+  static void createStandby(
+      ClusterMap.Builder map, Bucket.Builder bucket, String region, RandomGenerator random) {
     bucket
         .getSettingsBuilder()
         .setStandby(
@@ -207,7 +208,7 @@ public final class StandbyService {
     if (standby.hasAbandonment() && !standby.getAbandonment().getHasDisjointNumbers()) {
       // It would keep the bytes of a write of its own that has the number of one in the primary.
       recordRemoval(map, bucket, standby.getId(), standby.getHomeRegion(), acceptsLoss);
-      createStandby(map, bucket, standby.getHomeRegion());
+      createStandby(map, bucket, standby.getHomeRegion(), random);
       return;
     }
     attachStandby(bucket.getSettingsBuilder(), map);

@@ -21,19 +21,22 @@ final class MissedFailovers {
       return false;
     }
     MissedFailoverRow row = findRow(batch, bucketId);
-    if (row == null) {
-      if (previous.getGeneration() >= next.getFailoverGeneration()) {
-        return false;
-      }
+    if (previous.getGeneration() < next.getFailoverGeneration()) {
+      // An earlier mark says what the copy was, but a reconciliation of that one does not cover
+      // this failover.
+      MissedFailoverRow.Builder marked =
+          row != null
+              ? row.toBuilder()
+              : MissedFailoverRow.newBuilder()
+                  .setPreviousGeneration(previous.getGeneration())
+                  .setWasStandby(previous.getIsStandby());
       batch.put(
           createRowKey(bucketId),
-          MissedFailoverRow.newBuilder()
-              .setPreviousGeneration(previous.getGeneration())
-              .setWasStandby(previous.getIsStandby())
-              .setDetectedGeneration(next.getGeneration())
-              .build()
-              .toByteArray());
+          marked.setDetectedGeneration(next.getGeneration()).build().toByteArray());
       return true;
+    }
+    if (row == null) {
+      return false;
     }
     if (next.getReconciledVersion() > row.getDetectedGeneration()) {
       deleteRow(batch, bucketId);

@@ -47,7 +47,7 @@ public record LostWrites(
     /** It destroyed a version that the bucket still has. A recovery does not repeat that. */
     DELETION,
     /**
-     * The former primary lacks a version of the bucket, but may have lost the commit that wrote it.
+     * Only one copy has the version, and a rollback leaves open whether a client has deleted it.
      */
     UNKNOWN,
     /**
@@ -174,7 +174,11 @@ public record LostWrites(
         // The bucket may have another write with the same number.
         writes.add(new LostWrite(version.getKey(), version.getInfo(), Kind.CONFLICT));
       } else if (!found.get(index).hasDigest()) {
-        Kind kind = isReplaced(version, found.get(index)) ? Kind.SUPERSEDED : Kind.RECOVERABLE;
+        boolean isOutdated = primary.getSettings().getStandby().getAbandonment().getIsOutdated();
+        Kind kind =
+            isReplaced(version, found.get(index))
+                ? Kind.SUPERSEDED
+                : isOutdated ? Kind.UNKNOWN : Kind.RECOVERABLE;
         writes.add(new LostWrite(version.getKey(), version.getInfo(), kind));
       }
     }

@@ -1,0 +1,42 @@
+package io.homeward.cluster.bucket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.Standbys;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.DeletedBucket;
+import io.homeward.protocol.index.CopyState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CopyRolesTest {
+  private static final long STANDBY_ID = (7L << 32) + TestMaps.BUCKET_ID;
+
+  @Test
+  void replacesACopyThatTheRestoredBackupHadPurged() {
+    ClusterMap.Builder map = TestMaps.createMapOfHomes(5, 1, "sin", "fra").toBuilder();
+    Bucket.Builder bucket = map.getBuckets(0).toBuilder();
+    bucket.getSettingsBuilder().getStandbyBuilder().setId(STANDBY_ID).setHomeRegion("fra");
+    CopyState.Builder purged = CopyState.newBuilder().setIsClosed(true);
+    purged.getRoleBuilder().getMissedFailoverBuilder().setPreviousGeneration(2).setWasStandby(true);
+    CopyState.Builder complete = CopyState.newBuilder().setHasRows(true);
+    complete.getRoleBuilder().getMissedFailoverBuilder().setPreviousGeneration(3);
+
+    CopyRoles.assignRoles(
+            bucket.build(),
+            new BucketCopy(TestMaps.BUCKET_ID, "sin", List.of(purged.build())),
+            List.of(new BucketCopy(STANDBY_ID, "fra", List.of(complete.build()))))
+        .orElseThrow()
+        .applyTo(map, bucket);
+
+    assertThat(bucket.getId()).isEqualTo(STANDBY_ID);
+    Bucket standby = Standbys.getStandby(bucket.build());
+    assertThat(standby.getHomeRegion()).isEqualTo("sin");
+    assertThat(standby.getId()).isNotEqualTo(TestMaps.BUCKET_ID);
+    assertThat(map.getDeletedBucketsList())
+        .map(DeletedBucket::getId)
+        .containsExactly(TestMaps.BUCKET_ID);
+  }
+}
