@@ -32,8 +32,12 @@ CLIENTS_BY_REGION = {
 }
 
 
-def make_thumbnail(record: dict[str, Any]) -> None:
-    """Reads the key's current clip, so a repeated or late event does no harm."""
+def make_thumbnail(record: dict[str, Any]) -> bool:
+    """Reads the key's current clip, so a repeated or late event does no harm.
+
+    Returns False if the clip was replaced meanwhile, since the handler of the new clip may have
+    stored its thumbnail first.
+    """
     region = record["homeward"]["dataRegion"]
     s3 = CLIENTS_BY_REGION.get(region) or next(iter(CLIENTS_BY_REGION.values()))
     bucket = record["s3"]["bucket"]["name"]
@@ -41,27 +45,37 @@ def make_thumbnail(record: dict[str, Any]) -> None:
     with tempfile.TemporaryDirectory() as directory:
         clip_path = os.path.join(directory, "clip")
         # download_file begins with a HEAD, whose errors have no code.
+        response = s3.get_object(Bucket=bucket, Key=key)
         with open(clip_path, "wb") as clip:
-            shutil.copyfileobj(s3.get_object(Bucket=bucket, Key=key)["Body"], clip)
+            shutil.copyfileobj(response["Body"], clip)
         # "-f mp4" keeps an uploaded playlist from making ffmpeg read other files.
         command = ["ffmpeg", "-loglevel", "error", "-nostdin", "-f", "mp4", "-i", clip_path]
         command += ["-vf", "scale=320:-2", "-frames:v", "1", "-f", "mjpeg", "-"]
         ffmpeg = subprocess.run(command, capture_output=True, timeout=FFMPEG_TIMEOUT_SECONDS)
+    # ffmpeg exits with 255 after a signal that it handles.
+    if ffmpeg.returncode < 0 or ffmpeg.returncode == 255:
+        ffmpeg.check_returncode()
     if not ffmpeg.stdout:
         # Acknowledged, since a repetition would fail too.
         print(f"key={key!r} is not a video: {ffmpeg.stderr!r}", flush=True)
-        return
+        return True
     s3.put_object(
         Bucket=bucket, Key=f"thumbnails/{key}.jpg", Body=ffmpeg.stdout, ContentType="image/jpeg"
     )
     print(f"Made a thumbnail of key={key!r} in region={region}", flush=True)
+    try:
+        s3.head_object(Bucket=bucket, Key=key, IfMatch=response["ETag"])
+    except ClientError:
+        return False
+    return True
 
 
 def handle_creation(record: dict[str, Any]) -> None:
     """Returns normally after a failure that a repetition of the event would have too."""
     key = unquote_plus(record["s3"]["object"]["key"])
     try:
-        make_thumbnail(record)
+        if not make_thumbnail(record) and not make_thumbnail(record):
+            raise RuntimeError(f"key={key!r} keeps changing")
     except ClientError as error:
         if error.response["Error"]["Code"] not in PERMANENT_ERROR_CODES:
             raise

@@ -10,6 +10,8 @@
 **Fix.** A queue reads a page only with a reservation from its node's `EventDispatcher`, which has 64 MiB for all targets. A failed row is dropped from memory.
 A target that cannot be reached gets one probe per lane and node, at most every 5 s. See [the decision](../decisions/event-delivery.md).
 
+The standbys' queues had the same fault, with up to 2,048 rows per bucket and shard. Their pages now shrink as they use up 32 MiB per region (`PageBudget`), down to 8 KiB each.
+
 **Cost.** With 100 targets, one that is slow or has just failed has 160 KiB, so its batches have about 50 events.
 
-**Tests.** `EventDispatcherTest`, and `FaultyTargetTest.unreachableTargetGetsOneProbeAtATime`.
+**Tests.** `EventDispatcherTest`, `PageBudgetTest`, and `FaultyTargetTest.unreachableTargetGetsOneProbeAtATime`.

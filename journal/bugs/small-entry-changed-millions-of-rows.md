@@ -22,6 +22,8 @@ read that, and a cluster with such an entry cannot reach the next feature versio
 
 **Cost.** The leader reads the row of each deleted or overwritten key once more. An old entry needs native memory for its rows, twice, while it is applied.
 In the burst above, with a load average of 100, 3 to 16 of the 60 requests succeeded in full, and the others got 503.
+A cluster that the unfixed build had left unavailable, with 4.8 million such rows in its log, served again 45 s after its start with the fix. Each node had 512 MiB of heap, and
+its resident memory peaked at 2.9 GiB (one run, load average 85).
 
 **Not fixed.** One command is still applied without interruption. Deleting 128 objects of 10,000 parts each stays within the heap, but occupies the shard's loop.
 

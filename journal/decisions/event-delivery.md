@@ -44,6 +44,21 @@ that `EventDeliveryTest` expects in 3 s. It now adds two for a response within 0
 A plain queue for the node's 64 MiB would let targets that hang hold all of it. So half is divided evenly among the lanes of all targets in the map, and a lane whose
 last request succeeded quickly borrows up to 8 MiB of the other half. A row counts 2 KiB and eight times its stored size, which covers its JSON.
 
+## 100 targets
+
+Five nodes of `homeward dev`, with 50 uploads/s of one byte to a bucket with the targets and 50 to one without, open-loop for 40 s per row. One target was healthy. Of the others, 11 each
+hung, took 10 s, answered 500, 503 or 400, sent a TLS alert or refused connections, and 22 were Kafka targets on a TLS or HTTP port. About half of the webhooks had batches of 1,000.
+This is one run on a shared machine, so the latencies are weak evidence.
+
+| Targets | Load average | Failed uploads | p50 and p99, without events | With events | Missing at the healthy target | The leader's live heap, threads and CPU time |
+|---|---|---|---|---|---|---|
+| 1 | 63 | 0 | 10 and 26 ms | 11 and 27 ms | 0 | 23 MiB, 111 |
+| 100 | 87 | 0 | 16 and 323 ms | 17 and 298 ms | 0 | 40 MiB, 209, 54 s |
+| 100, continued | 92 | 0 | 18 and 123 ms | 20 and 122 ms | 0 | 46 MiB, 211, 40 s |
+
+Memory and the healthy target hold. Uploads are not unaffected: a follower used about 9 s of CPU in the last row, and the leader 40 s. Each upload writes 100 rows, and the 22 targets that refuse
+got about 1,100 requests/s from the leader. No profile separates these from the machine's load.
+
 ## What remains
 
 - Retries are in the order of the queue. An event that failed by chance waits for the refused ones before it, at 200 ms each.

@@ -55,10 +55,14 @@ final class KafkaClient implements TargetClient {
   /** Each partition with a waiting record takes one batch of the producer's buffer. */
   private static final int BATCHES_PER_BUFFER = 64;
 
+  /** A producer reads its certificates once, so one that fails for this long is replaced. */
+  private static final Duration REOPEN_INTERVAL = Duration.ofSeconds(30);
+
   private record Failure(Throwable cause, long timeNanos) {}
 
   private final KafkaTarget target;
   private final int bufferBytes;
+  private final Duration reopenInterval;
   private final LongSupplier getEpochMillis;
 
   /** Owns the fields below. The producer's calls wait for metadata and buffers. */
@@ -71,11 +75,23 @@ final class KafkaClient implements TargetClient {
   private @Nullable Failure lastSendFailure;
 
   private volatile boolean isClosed;
+  private volatile boolean isFailing;
+  private volatile long lastProgressNanos;
 
   /**
    * @param getEpochMillis the corrected clock, since a broker refuses records from the future
    */
   KafkaClient(String threadName, KafkaTarget target, int bufferBytes, LongSupplier getEpochMillis) {
+    this(threadName, target, bufferBytes, getEpochMillis, REOPEN_INTERVAL);
+  }
+
+  KafkaClient(
+      String threadName,
+      KafkaTarget target,
+      int bufferBytes,
+      LongSupplier getEpochMillis,
+      Duration reopenInterval) {
+    this.reopenInterval = reopenInterval;
     this.target = target;
     this.bufferBytes = bufferBytes;
     this.getEpochMillis = getEpochMillis;
@@ -165,6 +181,10 @@ final class KafkaClient implements TargetClient {
       }
       cause = cause == null || isRefusal(cause) ? failure : cause;
     }
+    isFailing = acknowledgedIndexes.isEmpty();
+    if (!isFailing) {
+      lastProgressNanos = System.nanoTime();
+    }
     return Optional.ofNullable(cause).map(failure -> createFailure(failure, acknowledgedIndexes));
   }
 
@@ -173,7 +193,10 @@ final class KafkaClient implements TargetClient {
   }
 
   private Producer<String, byte[]> openProducer() {
-    if (producer == null || protocolError.isDone()) {
+    if (producer == null
+        || protocolError.isDone()
+        || (isFailing && System.nanoTime() - lastProgressNanos > reopenInterval.toNanos())) {
+      lastProgressNanos = System.nanoTime();
       Map<String, Object> settings = new HashMap<>(target.getPropertiesMap());
       settings.putAll(PRODUCER_SETTINGS);
       settings.put(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, target.getBrokersList());

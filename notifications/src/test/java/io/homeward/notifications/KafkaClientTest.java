@@ -5,17 +5,22 @@ import static io.homeward.notifications.WebhookClientTest.awaitFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.protocol.cluster.KafkaTarget;
+import io.homeward.rpc.tls.CertificateAuthority;
 import io.homeward.shard.api.DeliveryException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -74,6 +79,26 @@ class KafkaClientTest {
               .toList();
 
       results.forEach(result -> assertThat(awaitFailure(result)).hasMessageContaining("metadata"));
+    }
+  }
+
+  @Test
+  void failingClientReadsItsCertificatesAgain(@TempDir Path directory) throws IOException {
+    Path trustStore = directory.resolve("ca.pem");
+    Files.writeString(trustStore, CertificateAuthority.create().getCredentials().certificate());
+    var target =
+        KafkaTarget.newBuilder()
+            .addBrokers("127.0.0.1:" + server.getLocalPort())
+            .setTopic("clips")
+            .putProperties("security.protocol", "SSL")
+            .putProperties("ssl.truststore.type", "PEM")
+            .putProperties("ssl.truststore.location", trustStore.toString());
+    try (var client = new KafkaClient("test", target.build(), 1 << 20, () -> 1, Duration.ZERO)) {
+      assertThat(awaitFailure(client.sendEvents(EVENTS))).hasMessageContaining("metadata");
+
+      Files.delete(trustStore);
+
+      assertThat(awaitFailure(client.sendEvents(EVENTS))).hasMessageContaining("ca.pem");
     }
   }
 

@@ -96,9 +96,10 @@ record NotificationAdmin(OperationsContext context) {
         .buckets()
         .changeSettings(
             request.bucket(),
-            settings ->
-                NotificationTargets.reattachSubscriber(
-                    settings, request.name(), request.backfill()))
+            settings -> {
+              NotificationTargets.reattachSubscriber(settings, request.name(), request.backfill());
+              NotificationTargets.forgetLostHomes(settings, request.name(), context.getSnapshot());
+            })
         .join();
     return new Empty();
   }

@@ -32,6 +32,7 @@ import io.homeward.shard.leader.IndexNode;
 import io.homeward.shard.leader.ShardLoop;
 import io.homeward.shard.leader.catalog.LeaderEnvironment;
 import io.homeward.shard.leader.changes.EventDispatcher;
+import io.homeward.shard.leader.changes.PageBudget;
 import io.homeward.shard.leader.read.FirstBytesReader;
 import io.homeward.shard.leader.read.ReadLoops;
 import io.homeward.shard.leader.standby.StandbySink;
@@ -50,6 +51,7 @@ final class NodeRoles {
   private final SharedWriteLoad sharedWriteLoad = new SharedWriteLoad();
   private final SharedLinkState linkState = new SharedLinkState();
   private final SharedWindow.Registry standbyWindows = StandbySink.createWindows();
+  private final PageBudget standbyPages = new PageBudget();
   private final MemoryBudgets memory;
   private final NodeConfig config;
   private final NodeServices services;
@@ -188,7 +190,8 @@ final class NodeRoles {
             config.extents(),
             services.meters()),
         events,
-        standbyWindows);
+        standbyWindows,
+        standbyPages);
   }
 
   private Gateway createGateway(NodeLoop loop, BucketClient buckets, ContentKeys keys) {

@@ -14,6 +14,7 @@ import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.NotificationTarget;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.protocol.index.ChangeLogCommand;
@@ -28,6 +29,7 @@ import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.client.ShardedIndexClient;
 import io.homeward.storage.StorageMethods;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -320,6 +322,38 @@ class FailoverSimulationTest {
           .hasSize(1);
     }
     cluster.waitUntil("the attachment", events::reattachAndCheckDrained);
+  }
+
+  @Test
+  void kafkaGetsAKeysEventsInOrderAcrossAFailoverAndAFailback() {
+    await(new EventWorkload(cluster).subscribe());
+    var kafka = NotificationTarget.newBuilder().setName(SimulatedTargets.FLAKY_NAME);
+    kafka.getKafkaBuilder();
+    await(operator.getProcess("sin").targets().addTarget(kafka.build(), /* mayReplace= */ true));
+    cluster.timeline.runFor(Duration.ofSeconds(1));
+    Set<String> cutOffRegions = new HashSet<>(Set.of("sin"));
+    List<String> sequencers = new ArrayList<>();
+    cluster.eventPublisher =
+        (target, events) -> {
+          if (target.getName().equals(kafka.getName())) {
+            if (cutOffRegions.contains(events.getFirst().homeRegion())) {
+              return CompletableFuture.failedFuture(new IOException("down"));
+            }
+            events.forEach(event -> sequencers.add(event.formatSequencer()));
+          }
+          return CompletableFuture.completedFuture(null);
+        };
+
+    putObject("key");
+    for (int count = 0; count < 2; count++) {
+      await(failOver(false));
+      putObject("key");
+      cluster.timeline.runFor(Duration.ofSeconds(2));
+    }
+    cutOffRegions.clear();
+    cluster.timeline.runFor(Duration.ofSeconds(5));
+
+    assertThat(sequencers).hasSize(3).isSorted();
   }
 
   private CompletableFuture<Duration> startRandomRequest() {

@@ -20,6 +20,7 @@ import io.homeward.protocol.index.LookupResult;
 import io.homeward.protocol.storage.DeleteReplicasRequest;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Replica;
+import io.homeward.shard.api.EventPublisher;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.leader.IndexSettings;
 import io.homeward.storage.Placements;
@@ -98,6 +99,9 @@ final class SimulatedCluster {
 
   /** Whether every request to a notification target is lost. */
   boolean areTargetsDown;
+
+  /** Replaces the simulated targets, if it is set. */
+  @Nullable EventPublisher eventPublisher;
 
   private ClusterSnapshot newestSnapshot;
 

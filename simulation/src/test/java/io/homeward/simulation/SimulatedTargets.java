@@ -24,6 +24,9 @@ record SimulatedTargets(SimulatedCluster cluster, Scheduler sender) implements E
 
   @Override
   public CompletableFuture<?> publishEvents(NotificationTarget target, List<Event> events) {
+    if (cluster.eventPublisher != null) {
+      return cluster.eventPublisher.publishEvents(target, events);
+    }
     boolean isDown =
         target.getName().equals(INTERMITTENT_NAME)
             && Duration.ofNanos(cluster.timeline.getNanoTime()).toSeconds() % 60 / 20 == 1;

@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.map.LeaseProtocol;
 import io.homeward.cluster.map.MapUpdater;
+import io.homeward.cluster.notification.NotificationTargets;
 import io.homeward.cluster.view.BucketLease;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.FeatureVersion;
@@ -447,6 +448,9 @@ public final class StandbyFailover {
         .setMinimumNumber(handover.nextNumber())
         .setStandby(
             StandbyBucket.newBuilder().setId(bucket.getId()).setHomeRegion(bucket.getHomeRegion()));
+    if (view.getSnapshot().featureVersion() >= FeatureVersion.V5) {
+      NotificationTargets.recordFormerHome(settings, bucket.getHomeRegion());
+    }
     // The other subscribers have had the events of the existing objects.
     settings
         .getSubscribersBuilderList()

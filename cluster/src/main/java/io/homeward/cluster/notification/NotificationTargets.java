@@ -9,6 +9,7 @@ import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.map.MapUpdater;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
@@ -123,6 +124,27 @@ public final class NotificationTargets {
         "The bucket has no notification rule for target=" + targetName);
     Subscriber.Builder subscriber = settings.getSubscribersBuilder(index);
     subscriber.setAttachment(subscriber.getAttachment() + 1).setRequestsBackfill(requestsBackfill);
+  }
+
+  /** Notes that the queues of the bucket's targets stay in {@code region}, which it leaves. */
+  public static void recordFormerHome(BucketSettings.Builder settings, String region) {
+    settings.getSubscribersBuilderList().stream()
+        .filter(each -> each.hasEvents() && !each.getFormerHomeRegionsList().contains(region))
+        .forEach(each -> each.addFormerHomeRegions(region));
+  }
+
+  /** Ends the report of the events that the target has missed through the loss of a home. */
+  public static void forgetLostHomes(
+      BucketSettings.Builder settings, String targetName, ClusterSnapshot snapshot) {
+    for (Subscriber.Builder each : settings.getSubscribersBuilderList()) {
+      if (each.getId() == computeId(targetName)) {
+        List<String> retained =
+            each.getFormerHomeRegionsList().stream()
+                .filter(region -> !snapshot.isRegionLost(region))
+                .toList();
+        each.clearFormerHomeRegions().addAllFormerHomeRegions(retained);
+      }
+    }
   }
 
   /** Gives the bucket's new rules their subscribers, and removes the subscribers without a rule. */

@@ -33,7 +33,7 @@ final class Subscribers {
 
   private record Key(String bucket, String target, String homeRegion) {}
 
-  private record ShardAnswer(String homeRegion, Optional<SubscriptionStatuses> statuses) {}
+  record ShardAnswer(String homeRegion, Optional<SubscriptionStatuses> statuses) {}
 
   private Subscribers() {}
 
@@ -86,15 +86,15 @@ final class Subscribers {
                     Optional.ofNullable(result).map(QueryResult::getSubscriptions)));
   }
 
-  private static List<SubscriberStatus> mergeAnswers(
-      ClusterSnapshot snapshot, List<ShardAnswer> answers) {
+  static List<SubscriberStatus> mergeAnswers(ClusterSnapshot snapshot, List<ShardAnswer> answers) {
     Map<Key, List<SubscriptionStatus>> statusesByKey =
         new TreeMap<>(Comparator.comparing(Key::bucket).thenComparing(Key::target));
     for (Bucket bucket : snapshot.getBuckets()) {
       for (Subscriber subscriber : bucket.getSettings().getSubscribersList()) {
         if (subscriber.hasEvents()) {
           statusesByKey.put(
-              createKey(snapshot, subscriber, bucket.getHomeRegion()), new ArrayList<>());
+              createKey(snapshot, subscriber, bucket.getHomeRegion()),
+              new ArrayList<>(describeLostHomes(snapshot, subscriber)));
         }
       }
     }
@@ -109,6 +109,7 @@ final class Subscribers {
         if (subscription.getSubscriber().hasEvents()
             && (!subscription.getIsRemoved()
                 || subscription.getRowCount() > 0
+                || subscription.getLossMillis() != 0
                 || !subscription.getDetachmentReason().isEmpty())) {
           statusesByKey
               .computeIfAbsent(
@@ -126,6 +127,23 @@ final class Subscribers {
                     entry.getValue(),
                     !incompleteHomes.contains(entry.getKey().homeRegion())
                         && !snapshot.isRegionLost(entry.getKey().homeRegion())))
+        .toList();
+  }
+
+  /** A lost home's queues cannot answer, and count as detached. */
+  private static List<SubscriptionStatus> describeLostHomes(
+      ClusterSnapshot snapshot, Subscriber subscriber) {
+    return subscriber.getFormerHomeRegionsList().stream()
+        .filter(snapshot::isRegionLost)
+        .map(
+            region ->
+                SubscriptionStatus.newBuilder()
+                    .setSubscription(
+                        Subscription.newBuilder()
+                            .setDetachmentReason(
+                                "the events that waited in region=%s are lost with it"
+                                    .formatted(region)))
+                    .build())
         .toList();
   }
 

@@ -210,6 +210,23 @@ class EventDeliveryTest {
   }
 
   @Test
+  void lossOfADeletedBucketsEventsIsReportedForTheEraseDeadline() {
+    cluster.view.update(map -> map.setSharedSettings(createSharedSettings(Duration.ofMinutes(2))));
+    client.put("key", "content");
+    deleteBucket();
+
+    scheduler.runFor(Duration.ofSeconds(160));
+    assertThat(hasChangeRows()).isFalse();
+    assertThat(streamShardStates().flatMap(store -> ChangeQueues.listSubscriptions(store).stream()))
+        .singleElement()
+        .matches(subscription -> subscription.getDetachmentReason().contains("erase_deadline"));
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(streamShardStates().flatMap(store -> ChangeQueues.listSubscriptions(store).stream()))
+        .isEmpty();
+  }
+
+  @Test
   void removalOfTheTargetDiscardsItsEvents() {
     client.put("key", "content");
     deleteBucket();

@@ -186,10 +186,13 @@ final class ChangeLog {
       }
       case IS_DETACHMENT_OBSOLETE -> {
         if (subscription.getIsRemoved() && subscription.getSubscriber().hasEvents()) {
-          subscription.clearDetachmentReason();
+          subscription.clearDetachmentReason().clearLossMillis();
         }
       }
       case KIND_NOT_SET -> {}
+    }
+    if (command.getReportsLoss() && subscription.getIsRemoved()) {
+      subscription.setLossMillis(nowMillis);
     }
     saveSubscription(batch, subscription);
     return result.build();
@@ -204,6 +207,7 @@ final class ChangeLog {
         .clearIsRemoved()
         .clearDetachmentReason()
         .clearDiscardedCount()
+        .clearLossMillis()
         .setAttachedSequence(subscription.getLastSequence());
     if (subscriber.getRequestsBackfill()) {
       subscription.setBackfillCursor(
@@ -335,7 +339,7 @@ final class ChangeLog {
         continue;
       }
       ObjectEvent.Builder event =
-          ObjectEvents.findBackfillEvent(
+          ObjectEvents.findCreationEvent(
               batch, bucket, subscriber.getId(), entry.key(), entry.row());
       if (event != null) {
         appendRow(batch, subscription, row.setEvent(event.setResumeNumber(getResumeNumber())));
@@ -396,6 +400,7 @@ final class ChangeLog {
     SubscriptionId id = SubscriptionId.of(subscription);
     if (subscription.getIsRemoved()
         && subscription.getTrimmedSequence() == subscription.getLastSequence()
+        && subscription.getLossMillis() == 0
         && !(hasMissedEvents(subscription)
             && settings.getSettings(batch, id.bucketId()).getIsStandby())) {
       subscriptions.remove(id.bucketId(), id.subscriberId());

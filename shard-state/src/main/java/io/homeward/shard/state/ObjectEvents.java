@@ -10,6 +10,7 @@ import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.storage.Fragment;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which event a change is, and whether a subscriber's notification rules select it. */
@@ -32,6 +33,10 @@ final class ObjectEvents {
       String key,
       KeyState before,
       KeyState after) {
+    if (time.cause() == ChangeCause.CHANGE_CAUSE_RECOVERY) {
+      return findCreationEvent(
+          store, settings, subscriberId, key, Objects.requireNonNull(after.newest()));
+    }
     ObjectRow marker = after.findNewestMarker();
     boolean addsMarker = marker != null && !before.containsVersion(marker.getInfo().getVersion());
     EventType type = getType(time.cause(), addsMarker);
@@ -50,10 +55,10 @@ final class ObjectEvents {
   }
 
   /**
-   * Returns the event of an object that a backfill has found. How the object was created is not
-   * stored, so any rule for new objects selects it.
+   * Returns the event of an object that a backfill or a recovery has found. How the object was
+   * created is not stored, so any rule for new objects selects it.
    */
-  static ObjectEvent.@Nullable Builder findBackfillEvent(
+  static ObjectEvent.@Nullable Builder findCreationEvent(
       KeyValueReader store, BucketSettings settings, long subscriberId, String key, ObjectRow row) {
     for (EventType type :
         row.getInfo().getPartCount() > 0 ? CREATION_TYPES.reversed() : CREATION_TYPES) {
@@ -79,7 +84,11 @@ final class ObjectEvents {
               : EventType.EVENT_TYPE_EXPIRY_DELETE;
       case CHANGE_CAUSE_PUT_TAGS -> EventType.EVENT_TYPE_PUT_TAGS;
       case CHANGE_CAUSE_DELETE_TAGS -> EventType.EVENT_TYPE_DELETE_TAGS;
-      case CHANGE_CAUSE_INTERNAL, CHANGE_CAUSE_BACKFILL, CHANGE_CAUSE_BACKFILL_END, UNRECOGNIZED ->
+      case CHANGE_CAUSE_INTERNAL,
+          CHANGE_CAUSE_BACKFILL,
+          CHANGE_CAUSE_BACKFILL_END,
+          CHANGE_CAUSE_RECOVERY,
+          UNRECOGNIZED ->
           EventType.EVENT_TYPE_UNSPECIFIED;
     };
   }

@@ -46,6 +46,10 @@ record VersionImports(StandbyVersions versions, RangeOwnership ownership) {
    */
   void recoverVersions(
       KeyValueBatch batch, WriteTime time, long bucketId, VersionRecovery recovery) {
+    ChangeCause objectCause =
+        recovery.getMatchesAnyCreationRule()
+            ? ChangeCause.CHANGE_CAUSE_RECOVERY
+            : ChangeCause.CHANGE_CAUSE_PUT;
     for (KeyUpdate update : recovery.getUpdatesList()) {
       ObjectRow source = parseRow(update);
       long number = StandbyVersions.getVersion(source);
@@ -54,7 +58,7 @@ record VersionImports(StandbyVersions versions, RangeOwnership ownership) {
       if (stored == null
           && update.getVersions(0).getFirstPartIndex() == 0
           && (source.getInfo().getHasVersionId() || !key.hasNullVersionAbove(number))) {
-        stored = insertVersion(batch, time, key, source);
+        stored = insertVersion(batch, time, key, source, objectCause);
       }
       if (stored != null) {
         versions.addParts(batch, time, bucketId, update.getKey(), stored, update.getVersions(0));
@@ -94,7 +98,7 @@ record VersionImports(StandbyVersions versions, RangeOwnership ownership) {
    * dates.
    */
   private ObjectRow insertVersion(
-      KeyValueBatch batch, WriteTime time, KeyRows key, ObjectRow source) {
+      KeyValueBatch batch, WriteTime time, KeyRows key, ObjectRow source, ChangeCause objectCause) {
     ObjectRow newest = StandbyVersions.findNewest(key);
     if (newest != null && StandbyVersions.getVersion(newest) > StandbyVersions.getVersion(source)) {
       return versions.putVersion(
@@ -106,7 +110,7 @@ record VersionImports(StandbyVersions versions, RangeOwnership ownership) {
             ? ChangeCause.CHANGE_CAUSE_DELETE
             : source.getInfo().getPartCount() > 0
                 ? ChangeCause.CHANGE_CAUSE_COMPLETE_UPLOAD
-                : ChangeCause.CHANGE_CAUSE_PUT;
+                : objectCause;
     ObjectRow stored =
         versions.putVersion(
             batch,

@@ -117,6 +117,25 @@ class VersionImportsTest {
   }
 
   @Test
+  void recoveredObjectMatchesARuleForForms() {
+    stream.attach(1);
+    stream.catchUp();
+    stream.source.putObject("form", 1);
+    var recovery =
+        VersionRecovery.newBuilder()
+            .addAllUpdates(exportVersions())
+            .setMatchesAnyCreationRule(true);
+    promoteStandby(EventType.EVENT_TYPE_POST);
+
+    applyCommand(StandbyCommand.newBuilder().setRecovery(recovery));
+
+    Subscription events = ChangeQueues.listSubscriptions(standby.store).getFirst();
+    assertThat(ChangeQueues.readChanges(standby.store, events, 0, 10))
+        .map(row -> row.getEvent().getType())
+        .containsExactly(EventType.EVENT_TYPE_POST);
+  }
+
+  @Test
   void exportsTheLargestObjectsInPages() {
     stream.uploadInParts("key", 400, 200);
 
@@ -134,6 +153,10 @@ class VersionImportsTest {
   }
 
   private void promoteStandby() {
+    promoteStandby(EventType.EVENT_TYPE_PUT);
+  }
+
+  private void promoteStandby(EventType creationType) {
     var settings =
         BucketSettings.newBuilder()
             .setGeneration(100)
@@ -144,7 +167,7 @@ class VersionImportsTest {
     settings
         .addNotificationRulesBuilder()
         .setSubscriberId(TARGET_ID)
-        .addEventTypes(EventType.EVENT_TYPE_PUT)
+        .addEventTypes(creationType)
         .addEventTypes(EventType.EVENT_TYPE_COMPLETE_UPLOAD)
         .addEventTypes(EventType.EVENT_TYPE_DELETE_MARKER);
     standby.applyCommand(

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
@@ -129,7 +130,12 @@ public record LostWrites(
             primary,
             updates ->
                 StandbyCommand.newBuilder()
-                    .setRecovery(VersionRecovery.newBuilder().addAllUpdates(updates)));
+                    .setRecovery(
+                        VersionRecovery.newBuilder()
+                            .addAllUpdates(updates)
+                            .setMatchesAnyCreationRule(
+                                router.getClusterView().getSnapshot().featureVersion()
+                                    >= FeatureVersion.V5)));
     return listWrites(cursor)
         .thenCompose(
             page ->

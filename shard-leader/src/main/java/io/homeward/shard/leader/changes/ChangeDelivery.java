@@ -4,6 +4,7 @@ import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.index.ChangeRow;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.SourceShardState;
@@ -51,6 +52,7 @@ public final class ChangeDelivery implements Cancellable {
   private final ReplicatedGroup<Command, CommandResult> group;
   private final Function<Subscription, Optional<ChangeSink>> createSink;
   private final SubscriptionMaintenance maintenance;
+  private final FormerQueues formerQueues;
   private final Map<SubscriptionId, Delivery> deliveries = new HashMap<>();
   private final Map<SubscriptionId, Failure> lastFailures = new HashMap<>();
   private final Set<SubscriptionId> changedIds = new LinkedHashSet<>();
@@ -73,6 +75,7 @@ public final class ChangeDelivery implements Cancellable {
     this.group = group;
     this.createSink = createSink;
     scheduler = loop.router().getScheduler();
+    formerQueues = new FormerQueues(homeRegion, loop.router());
     maintenance =
         new SubscriptionMaintenance(loop, group, maxByteCount, this::getAttemptedSequence);
     ChangeQueues.listSubscriptions(group.getLocalState())
@@ -97,8 +100,13 @@ public final class ChangeDelivery implements Cancellable {
           for (Subscription subscription : ChangeQueues.listSubscriptions(store)) {
             SubscriptionStatus.Builder status =
                 statuses.addStatusesBuilder().setSubscription(subscription);
-            ChangeQueues.findRowMillis(store, subscription, subscription.getAcknowledgedSequence())
-                .ifPresent(millis -> status.setLagMillis(Math.max(0, nowMillis - millis)));
+            for (ChangeRow first :
+                ChangeQueues.readChanges(
+                    store, subscription, subscription.getAcknowledgedSequence(), 1)) {
+              status
+                  .setLagMillis(Math.max(0, nowMillis - first.getTimeMillis()))
+                  .setFirstGeneration(first.getEvent().getSettingsGeneration());
+            }
             Failure failure = failures.get(SubscriptionId.of(subscription));
             if (failure != null) {
               status.setLastError(failure.message()).setLastErrorMillis(failure.epochMillis());
@@ -138,6 +146,7 @@ public final class ChangeDelivery implements Cancellable {
   public void cancel() {
     isCancelled = true;
     maintenance.cancel();
+    formerQueues.cancel();
     deliveries.values().forEach(delivery -> delivery.task().cancel());
   }
 
@@ -181,14 +190,15 @@ public final class ChangeDelivery implements Cancellable {
     long attachment = subscription.getSubscriber().getAttachment();
     Consumer<Throwable> onFailure = failure -> handleFailure(id, attachment, failure);
     if (subscription.getSubscriber().hasEvents()) {
-      var events = new EventDelivery(subscription, homeRegion, loop, group, onFailure);
+      var events =
+          new EventDelivery(subscription, homeRegion, loop, group, formerQueues, onFailure);
       return Optional.of(
           new Delivery(
               attachment, events::followSubscription, events, events::getAttemptedSequence));
     }
     return createSink
         .apply(subscription)
-        .map(sink -> new ChangeOutbox(id, scheduler, group, sink, onFailure))
+        .map(sink -> new ChangeOutbox(id, scheduler, group, sink, loop.standbyPages(), onFailure))
         .map(outbox -> new OutboxDelivery<>(scheduler, outbox, SINK_DELAYS))
         .map(outbox -> new Delivery(attachment, _ -> outbox.scheduleDelivery(), outbox, () -> 0));
   }

@@ -2,7 +2,6 @@ package io.homeward.shard.leader.changes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Lists;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ReadSize;
@@ -19,13 +18,15 @@ import io.homeward.shard.state.SubscriptionId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** One subscription's queue, and the sink that receives it. */
 final class ChangeOutbox implements Outbox<ChangeBatch> {
-  private static final int MIN_PAGE_ROW_COUNT = 256;
+  /** The objects of a parsed row, and those that a sink derives from it. */
+  private static final long ROW_OVERHEAD_BYTES = 512;
 
   /** Younger rows are in the write buffer, or in a table that was just written. */
   private static final Duration MAX_CACHED_ROW_AGE = Duration.ofSeconds(5);
@@ -34,32 +35,28 @@ final class ChangeOutbox implements Outbox<ChangeBatch> {
   private final Scheduler scheduler;
   private final ReplicatedGroup<Command, CommandResult> group;
   private final ChangeSink sink;
+  private final PageBudget budget;
   private final Consumer<Throwable> onFailure;
 
   /** The last page ended the queue or was recent, so the rows after it are probably in memory. */
   private boolean isNearTail;
+
+  private String budgetRegion = "";
+  private long heldBytes;
 
   ChangeOutbox(
       SubscriptionId id,
       Scheduler scheduler,
       ReplicatedGroup<Command, CommandResult> group,
       ChangeSink sink,
+      PageBudget budget,
       Consumer<Throwable> onFailure) {
     this.id = id;
     this.scheduler = scheduler;
     this.group = group;
     this.sink = sink;
+    this.budget = budget;
     this.onFailure = onFailure;
-  }
-
-  @Override
-  public int getMaxBatchCount() {
-    return sink.getMaxBatchCount();
-  }
-
-  @Override
-  public int getMinBatchCount() {
-    return sink.getMinBatchCount();
   }
 
   /**
@@ -80,15 +77,21 @@ final class ChangeOutbox implements Outbox<ChangeBatch> {
   }
 
   @Override
-  public CompletableFuture<Page<ChangeBatch>> readPage(long afterSequence) {
-    int batchRowCount = sink.getMaxRowCount();
-    return readRows(group, isNearTail, store -> readPage(store, afterSequence, batchRowCount))
+  public CompletableFuture<Optional<Batch<ChangeBatch>>> readBatch(long afterSequence) {
+    retainBytes(0);
+    budgetRegion = sink.getRegion();
+    long maxBytes = budget.reserveBytes(budgetRegion);
+    heldBytes = maxBytes;
+    int maxRowCount = sink.getMaxRowCount();
+    return readRows(
+            group, isNearTail, store -> readBatch(store, afterSequence, maxRowCount, maxBytes))
         .thenApply(
-            page -> {
+            found -> {
+              List<ChangeRow> rows = found.map(batch -> batch.content().rows()).orElse(List.of());
+              retainBytes(rows.stream().mapToLong(ChangeOutbox::estimateBytes).sum());
               isNearTail =
-                  !page.hasMore()
-                      || isRecent(scheduler, page.batches().getLast().content().rows().getLast());
-              return page;
+                  found.filter(Batch::hasMore).isEmpty() || isRecent(scheduler, rows.getLast());
+              return found;
             });
   }
 
@@ -96,11 +99,32 @@ final class ChangeOutbox implements Outbox<ChangeBatch> {
   public CompletableFuture<?> deliverBatch(ChangeBatch batch) {
     return sink.deliverBatch(batch)
         .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                scheduler.execute(() -> onFailure.accept(Futures.unwrap(failure)));
-              }
-            });
+            (_, failure) ->
+                scheduler.dispatch(
+                    () -> {
+                      if (failure == null) {
+                        retainBytes(0);
+                      } else {
+                        onFailure.accept(Futures.unwrap(failure));
+                      }
+                    }));
+  }
+
+  @Override
+  public void close() {
+    retainBytes(0);
+  }
+
+  /** Releases the held bytes beyond {@code byteCount}. */
+  private void retainBytes(long byteCount) {
+    if (heldBytes > byteCount) {
+      budget.releaseBytes(budgetRegion, heldBytes - byteCount);
+      heldBytes = byteCount;
+    }
+  }
+
+  private static long estimateBytes(ChangeRow row) {
+    return ROW_OVERHEAD_BYTES + row.getSerializedSize();
   }
 
   @Override
@@ -122,21 +146,30 @@ final class ChangeOutbox implements Outbox<ChangeBatch> {
         .orElse(true);
   }
 
-  private Page<ChangeBatch> readPage(KeyValueReader store, long afterSequence, int batchRowCount) {
-    Subscription subscription = ChangeQueues.findSubscription(store, id).orElse(null);
-    if (subscription == null) {
-      return new Page<>(List.of(), false);
-    }
-    int maxRowCount = Math.max(MIN_PAGE_ROW_COUNT, batchRowCount);
+  private Optional<Batch<ChangeBatch>> readBatch(
+      KeyValueReader store, long afterSequence, int maxRowCount, long maxBytes) {
+    Subscription subscription =
+        ChangeQueues.findSubscription(store, id).orElse(Subscription.getDefaultInstance());
     long previousSequence = Math.max(afterSequence, subscription.getAcknowledgedSequence());
-    List<ChangeRow> page =
-        ChangeQueues.readChanges(store, subscription, previousSequence, maxRowCount);
-    List<Batch<ChangeBatch>> batches = new ArrayList<>();
-    for (List<ChangeRow> rows : Lists.partition(page, batchRowCount)) {
-      var batch = new ChangeBatch(subscription, previousSequence, rows);
-      previousSequence = rows.getLast().getSequence();
-      batches.add(new Batch<>(batch, rows.getFirst().getSequence(), previousSequence));
+    if (previousSequence >= subscription.getLastSequence()) {
+      return Optional.empty();
     }
-    return new Page<>(batches, page.size() == maxRowCount);
+    List<ChangeRow> rows = new ArrayList<>();
+    try (var cursor = id.openCursor(store, previousSequence, subscription.getLastSequence())) {
+      for (long bytes = 0;
+          cursor.isValid() && rows.size() < maxRowCount && bytes < maxBytes;
+          cursor.next()) {
+        rows.add(ChangeQueues.parseRow(cursor));
+        bytes += estimateBytes(rows.getLast());
+      }
+      return rows.isEmpty()
+          ? Optional.empty()
+          : Optional.of(
+              new Batch<>(
+                  new ChangeBatch(subscription, previousSequence, rows),
+                  rows.getFirst().getSequence(),
+                  rows.getLast().getSequence(),
+                  cursor.isValid()));
+    }
   }
 }

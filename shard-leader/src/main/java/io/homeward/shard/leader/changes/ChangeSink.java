@@ -7,13 +7,8 @@ public interface ChangeSink {
   /** Returns the most rows in one batch. */
   int getMaxRowCount();
 
-  /** Returns how many batches may be in flight. With 1, they arrive in order. */
-  int getMaxBatchCount();
-
-  /** Returns the limit at the start and after a failure. It grows while batches wait for it. */
-  default int getMinBatchCount() {
-    return getMaxBatchCount();
-  }
+  /** Returns the region of the receiver, whose {@link PageBudget} the batches use. */
+  String getRegion();
 
   /**
    * The future must complete, on any thread. After a failure the batch is delivered again, unless

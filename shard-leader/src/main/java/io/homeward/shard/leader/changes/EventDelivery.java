@@ -50,6 +50,7 @@ final class EventDelivery implements Cancellable {
   private final ReplicatedGroup<Command, CommandResult> group;
   private final ExtentRegions regions;
   private final DeliveredRows delivered;
+  private final FormerQueues formerQueues;
   private final Consumer<Throwable> onFailure;
   private final FirstScan firstScan = new FirstScan();
   private final RetryScan retryScan = new RetryScan();
@@ -65,7 +66,9 @@ final class EventDelivery implements Cancellable {
       String homeRegion,
       ShardLoop loop,
       ReplicatedGroup<Command, CommandResult> group,
+      FormerQueues formerQueues,
       Consumer<Throwable> onFailure) {
+    this.formerQueues = formerQueues;
     this.subscription = subscription;
     this.homeRegion = homeRegion;
     this.group = group;
@@ -242,6 +245,11 @@ final class EventDelivery implements Cancellable {
     private boolean isBehind;
     private boolean isNearTail;
 
+    /** No former home has events from before this generation of the bucket's settings. */
+    private long passedGeneration;
+
+    private boolean awaitsFormerHomes;
+
     FirstScan() {
       super(LaneKind.FIRST_ATTEMPT);
     }
@@ -250,6 +258,7 @@ final class EventDelivery implements Cancellable {
     void scheduleRead() {
       if (!isReading
           && !isCancelled
+          && !awaitsFormerHomes
           && getAttemptedSequence() < subscription.getLastSequence()
           && !(delivered.isFull() && restartSequence == Long.MAX_VALUE)
           && (pendingRowCount == 0 || !isOrdered())) {
@@ -267,14 +276,37 @@ final class EventDelivery implements Cancellable {
 
     @Override
     CompletableFuture<EventPage> runRead(Function<KeyValueReader, EventPage> read) {
-      return ChangeOutbox.readRows(group, isNearTail, read);
+      return ChangeOutbox.readRows(group, isNearTail, read).thenApply(this::keepOrder);
+    }
+
+    private EventPage keepOrder(EventPage page) {
+      if (subscription.getSubscriber().getFormerHomeRegionsCount() == 0 || !isOrdered()) {
+        return page;
+      }
+      EventPage passed = page.limitGeneration(passedGeneration);
+      if (passed.entries().isEmpty() && !page.entries().isEmpty()) {
+        long generation = page.entries().getFirst().row().getEvent().getSettingsGeneration();
+        awaitsFormerHomes = true;
+        formerQueues.awaitOlderEvents(
+            subscription,
+            generation,
+            () -> {
+              passedGeneration = generation;
+              awaitsFormerHomes = false;
+              scheduleRead();
+            });
+      }
+      return passed;
     }
 
     @Override
     void finishPage(EventPage page) {
       cursor = page.hasMore() ? page.endSequence() : pageEndSequence;
       isBehind = page.hasMore();
-      isNearTail = !isBehind || ChangeOutbox.isRecent(scheduler, page.entries().getLast().row());
+      isNearTail =
+          !isBehind
+              || (!page.entries().isEmpty()
+                  && ChangeOutbox.isRecent(scheduler, page.entries().getLast().row()));
     }
 
     @Override

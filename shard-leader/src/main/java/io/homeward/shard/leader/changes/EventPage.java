@@ -19,6 +19,17 @@ record EventPage(List<Entry> entries, long endSequence, boolean hasMore) {
   /** See {@link PendingEvent#sequences}. */
   record Entry(ChangeRow row, Range<Long> sequences) {}
 
+  /** Cuts off the rows of later generations of the bucket's settings. */
+  EventPage limitGeneration(long maxGeneration) {
+    for (int index = 0; index < entries.size(); index++) {
+      if (entries.get(index).row().getEvent().getSettingsGeneration() > maxGeneration) {
+        return new EventPage(
+            entries.subList(0, index), entries.get(index).sequences().lowerEndpoint(), true);
+      }
+    }
+    return this;
+  }
+
   /** {@code ranges} are ascending, and each excludes its lower and includes its upper endpoint. */
   static EventPage read(
       KeyValueReader store, SubscriptionId id, List<Range<Long>> ranges, Reservation reservation) {

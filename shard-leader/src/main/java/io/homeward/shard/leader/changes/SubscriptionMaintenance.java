@@ -250,7 +250,7 @@ final class SubscriptionMaintenance implements Cancellable {
                   .addRangesBuilder()
                   .setAfterSequence(afterSequence)
                   .setLastSequence(lastSequence);
-              return propose(id.createCommand().setDeletion(deletion));
+              return propose(createLossCommand(id).setDeletion(deletion));
             });
   }
 
@@ -269,7 +269,7 @@ final class SubscriptionMaintenance implements Cancellable {
                         .toList()));
   }
 
-  private static Optional<ChangeLogCommand.Builder> findRemoval(
+  private Optional<ChangeLogCommand.Builder> findRemoval(
       ClusterSnapshot snapshot, Subscription subscription) {
     ChangeLogCommand.Builder command = SubscriptionId.of(subscription).createCommand();
     if (!subscription.getIsRemoved()
@@ -279,7 +279,9 @@ final class SubscriptionMaintenance implements Cancellable {
     }
     if (subscription.getIsRemoved()
         && subscription.getSubscriber().hasEvents()
-        && !ChangeQueues.isAttached(subscription)
+        && (subscription.getLossMillis() == 0
+            ? !ChangeQueues.isAttached(subscription)
+            : hasLossReportEnded(snapshot, subscription))
         && snapshot.getBuckets().stream()
             .noneMatch(bucket -> hasAttachment(bucket, subscription))) {
       return Optional.of(command.setIsDetachmentObsolete(true));
@@ -290,6 +292,26 @@ final class SubscriptionMaintenance implements Cancellable {
       return Optional.of(command.setDetachmentReason("its notification target was removed"));
     }
     return Optional.empty();
+  }
+
+  /** No rule is left to attach again, so the report ends by itself, or with the target. */
+  private boolean hasLossReportEnded(ClusterSnapshot snapshot, Subscription subscription) {
+    return snapshot.findNotificationTarget(subscription.getSubscriber().getId()).isEmpty()
+        || scheduler.findAgreedEpochMillis().orElse(0) - subscription.getLossMillis()
+            > loop.catalogEnvironment().settings().eraseDeadline().toMillis();
+  }
+
+  /** Creates a command that loses events, which a deleted rule or bucket must not hide. */
+  private ChangeLogCommand.Builder createLossCommand(SubscriptionId id) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    return id.createCommand()
+        .setReportsLoss(
+            snapshot.featureVersion() >= FeatureVersion.V5
+                && snapshot.findNotificationTarget(id.subscriberId()).isPresent()
+                && snapshot.getBuckets().stream()
+                    .filter(bucket -> Standbys.isSameBucket(bucket.getId(), id.bucketId()))
+                    .flatMap(bucket -> bucket.getSettings().getSubscribersList().stream())
+                    .noneMatch(subscriber -> subscriber.getId() == id.subscriberId()));
   }
 
   /** Returns whether {@code bucket}, in any home, has the subscriber without a later attachment. */
@@ -304,7 +326,7 @@ final class SubscriptionMaintenance implements Cancellable {
 
   CompletableFuture<CommandResult> detach(SubscriptionId id, String reason) {
     LOG.warn("Detaching {} and discarding its queue: {}", id, reason);
-    return propose(id.createCommand().setDetachmentReason(reason));
+    return propose(createLossCommand(id).setDetachmentReason(reason));
   }
 
   private CompletableFuture<CommandResult> propose(ChangeLogCommand.Builder command) {

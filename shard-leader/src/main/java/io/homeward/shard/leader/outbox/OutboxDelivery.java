@@ -6,11 +6,7 @@ import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.shard.leader.outbox.Outbox.Batch;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.NavigableMap;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -19,9 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Delivers the rows of an {@link Outbox} at least once, for one term of a shard's leader, and trims
- * them afterwards. A failing batch is repeated with a backoff. It occupies one of the batches in
- * flight, and holds back the trimming, but not the delivery, of later ones. That window grows with
- * each success, and shrinks to its minimum at a failure, so a receiver that is down gets few calls.
+ * them afterwards. One batch is in flight at a time, and a failing one is repeated with a backoff.
  */
 public final class OutboxDelivery<B> implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(OutboxDelivery.class);
@@ -38,21 +32,14 @@ public final class OutboxDelivery<B> implements Cancellable {
   private final Scheduler scheduler;
   private final Outbox<B> outbox;
   private final Delays delays;
-  private final Queue<Batch<B>> unsentBatches =
-      new PriorityQueue<>(Comparator.comparingLong(Batch::firstSequence));
-
-  /** By the first sequence of each batch that is read but not delivered, the last one before it. */
-  private final NavigableMap<Long, Long> undeliveredSequences = new TreeMap<>();
-
-  private long readSequence;
-  private int extraBatchCount;
+  private long deliveredSequence;
 
   /** No row is below it. 0 before the first batch. */
   private long untrimmedSequence;
 
   private boolean mayHaveUnreadRows;
   private boolean isBehind;
-  private boolean isReading;
+  private boolean isBusy;
   private boolean isTrimming;
   private boolean isCancelled;
 
@@ -71,84 +58,56 @@ public final class OutboxDelivery<B> implements Cancellable {
   @Override
   public void cancel() {
     isCancelled = true;
+    outbox.close();
   }
 
   private void scheduleRead() {
-    if (isReading || !mayHaveUnreadRows || undeliveredSequences.size() >= getWindowSize()) {
-      return;
+    if (!isBusy && mayHaveUnreadRows) {
+      isBusy = true;
+      runAfter(isBehind ? Duration.ZERO : delays.readDelay(), this::readBatch);
     }
-    isReading = true;
-    runAfter(isBehind ? Duration.ZERO : delays.readDelay(), this::readPage);
   }
 
-  private void readPage() {
+  private void readBatch() {
     mayHaveUnreadRows = false;
-    startCall(() -> outbox.readPage(readSequence), this::acceptPage, MIN_RETRY_DELAY);
+    startCall(() -> outbox.readBatch(deliveredSequence), this::sendBatch, MIN_RETRY_DELAY);
   }
 
-  private void acceptPage(Outbox.Page<B> page) {
-    for (Batch<B> batch : page.batches()) {
-      if (untrimmedSequence == 0) {
-        untrimmedSequence = batch.firstSequence();
-      }
-      unsentBatches.add(batch);
-      undeliveredSequences.put(batch.firstSequence(), readSequence);
-      readSequence = batch.lastSequence();
-    }
-    isReading = false;
-    isBehind = page.hasMore();
+  private void sendBatch(Optional<Batch<B>> found) {
+    isBehind = found.filter(Batch::hasMore).isPresent();
     mayHaveUnreadRows |= isBehind;
-    sendBatches();
-  }
-
-  private int getWindowSize() {
-    return Math.min(outbox.getMinBatchCount() + extraBatchCount, outbox.getMaxBatchCount());
-  }
-
-  private int countBatchesInFlight() {
-    return undeliveredSequences.size() - unsentBatches.size();
-  }
-
-  private void sendBatches() {
-    int windowSize = getWindowSize();
-    while (!unsentBatches.isEmpty() && countBatchesInFlight() < windowSize) {
-      sendBatch(unsentBatches.remove(), MIN_RETRY_DELAY);
-    }
-    scheduleRead();
-  }
-
-  private void sendBatch(Batch<B> batch, Duration retryDelay) {
-    attemptCall(
-        () -> outbox.deliverBatch(batch.content()),
-        _ -> finishBatch(batch),
-        () -> {
-          extraBatchCount = 0;
-          if (countBatchesInFlight() > getWindowSize()) {
-            unsentBatches.add(batch);
-          } else {
-            runAfter(retryDelay, () -> sendBatch(batch, doubleDelay(retryDelay)));
-          }
-        });
+    found.ifPresentOrElse(
+        batch ->
+            startCall(
+                () -> outbox.deliverBatch(batch.content()),
+                _ -> finishBatch(batch),
+                MIN_RETRY_DELAY),
+        this::continueReading);
   }
 
   private void finishBatch(Batch<B> batch) {
-    if (!unsentBatches.isEmpty() || undeliveredSequences.size() >= getWindowSize()) {
-      extraBatchCount = Math.min(extraBatchCount + 1, outbox.getMaxBatchCount());
+    if (untrimmedSequence == 0) {
+      untrimmedSequence = batch.firstSequence();
     }
-    undeliveredSequences.remove(batch.firstSequence());
+    deliveredSequence = batch.lastSequence();
     scheduleTrim();
-    sendBatches();
+    continueReading();
+  }
+
+  private void continueReading() {
+    isBusy = false;
+    scheduleRead();
   }
 
   private void scheduleTrim() {
-    if (!isTrimming && getDeliveredSequence() >= untrimmedSequence) {
+    if (!isTrimming && deliveredSequence >= untrimmedSequence) {
       isTrimming = true;
       runAfter(delays.trimDelay(), this::trimRows);
     }
   }
 
   private void trimRows() {
-    long lastSequence = getDeliveredSequence();
+    long lastSequence = deliveredSequence;
     startCall(
         () -> outbox.trimRows(untrimmedSequence, lastSequence),
         _ -> {
@@ -157,13 +116,6 @@ public final class OutboxDelivery<B> implements Cancellable {
           scheduleTrim();
         },
         MIN_RETRY_DELAY);
-  }
-
-  /** Returns the sequence of a row up to which every row is delivered, or 0. */
-  private long getDeliveredSequence() {
-    return undeliveredSequences.isEmpty()
-        ? readSequence
-        : undeliveredSequences.firstEntry().getValue();
   }
 
   /** Repeats {@code call} until it succeeds. {@code onSuccess} runs in a later task. */

@@ -99,11 +99,6 @@ public final class StandbySink implements ChangeSink {
   }
 
   @Override
-  public int getMaxBatchCount() {
-    return 1;
-  }
-
-  @Override
   public CompletableFuture<?> deliverBatch(ChangeBatch changes) {
     return sendVersions(changes, StandbySnapshot.listChangedVersions(changes.rows()));
   }
@@ -111,7 +106,7 @@ public final class StandbySink implements ChangeSink {
   private CompletableFuture<Void> sendVersions(ChangeBatch changes, List<ChangedVersion> versions) {
     long estimatedBytes = Math.max(lastRoundBytes, ESTIMATED_VERSION_BYTES * versions.size());
     return windows
-        .getWindow(getStandbyRegion())
+        .getWindow(getRegion())
         .acquirePermit(this, estimatedBytes, router.getScheduler())
         .thenCompose(
             permit ->
@@ -131,7 +126,8 @@ public final class StandbySink implements ChangeSink {
   }
 
   /** Returns the empty string while this node's map lacks the standby. */
-  private String getStandbyRegion() {
+  @Override
+  public String getRegion() {
     return router
         .getClusterView()
         .getSnapshot()

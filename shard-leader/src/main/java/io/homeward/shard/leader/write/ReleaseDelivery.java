@@ -62,18 +62,10 @@ public final class ReleaseDelivery implements Cancellable {
     }
 
     @Override
-    public int getMaxBatchCount() {
-      return 1;
-    }
-
-    @Override
-    public CompletableFuture<Page<List<Fragment>>> readPage(long afterSequence) {
-      Optional<QueuedReleases> head =
-          RangeOwnership.readReleases(group.getLocalState(), targetShardId, afterSequence + 1);
+    public CompletableFuture<Optional<Batch<List<Fragment>>>> readBatch(long afterSequence) {
       return completedFuture(
-          new Page<>(
-              head.stream().map(ReleaseOutbox::createBatch).toList(),
-              head.filter(QueuedReleases::hasMore).isPresent()));
+          RangeOwnership.readReleases(group.getLocalState(), targetShardId, afterSequence + 1)
+              .map(ReleaseOutbox::createBatch));
     }
 
     @Override
@@ -95,7 +87,8 @@ public final class ReleaseDelivery implements Cancellable {
       return new Batch<>(
           releases.fragments(),
           releases.trim().getStartSequence(),
-          releases.trim().getEndSequence() - 1);
+          releases.trim().getEndSequence() - 1,
+          releases.hasMore());
     }
   }
 }
