@@ -15,6 +15,6 @@ An automatic backfill after the loss of a home was rejected, since it would send
 home has events that are older than some of the other's.
 
 **Cost.** The first four need feature version 5, and the first two a failover at that version. The loss of a former home is reported even if its queues were empty. After each change of a moved bucket's settings,
-and each new leader, its Kafka events wait for one query of the former homes, or about 10 s if one is down.
+and each new leader, its Kafka events wait for one query of the former homes, or, if one is down, for that query's timeout after a forced failover and 10 s more otherwise.
 
 **Not fixed.** Kafka's order is not kept if the former home returns later with its queue, or across the deletion and recreation of a bucket. The sequencers still order those events.

@@ -114,7 +114,21 @@ final class FormerQueues implements Cancellable {
     return answer
         .statuses()
         .map(statuses -> statuses.stream().anyMatch(status -> hasOlderEvent(status, waiter)))
-        .orElse(silenceNanos < SILENCE_TIMEOUT.toNanos());
+        .orElseGet(
+            () -> silenceNanos < SILENCE_TIMEOUT.toNanos() && !isAbandoned(answer.shard(), waiter));
+  }
+
+  /** A forced failover has already waited for that home. */
+  private boolean isAbandoned(Shard shard, Waiter waiter) {
+    return router
+        .getClusterView()
+        .getSnapshot()
+        .findBucket(waiter.subscription().getBucketId())
+        .map(bucket -> bucket.getSettings().getStandby())
+        .filter(
+            standby ->
+                standby.hasAbandonment() && standby.getHomeRegion().equals(shard.getHomeRegion()))
+        .isPresent();
   }
 
   private static boolean hasOlderEvent(SubscriptionStatus status, Waiter waiter) {
