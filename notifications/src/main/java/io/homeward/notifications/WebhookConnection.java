@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +32,6 @@ final class WebhookConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
 
   private static final int MIN_MESSAGE_BYTES = 256;
-
-  /** They report the load of the target, or of a proxy's backend, rather than a verdict. */
-  private static final Set<Integer> OVERLOAD_STATUS_CODES = Set.of(408, 429, 502, 503, 504);
 
   private final ChannelPool pool;
   private final Duration responseTimeout;
@@ -80,10 +76,7 @@ final class WebhookConnection extends SimpleChannelInboundHandler<HttpObject> {
         result.complete(null);
       } else {
         int code = response.status().code();
-        result.completeExceptionally(
-            new DeliveryException(
-                OVERLOAD_STATUS_CODES.contains(code) ? Kind.UNKNOWN : Kind.REFUSED,
-                "status=" + code));
+        result.completeExceptionally(new DeliveryException(classifyStatus(code), "status=" + code));
       }
     }
     if (message instanceof LastHttpContent && hasFinalStatus) {
@@ -115,6 +108,14 @@ final class WebhookConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     abort(context, cause);
+  }
+
+  private static Kind classifyStatus(int code) {
+    return switch (code) {
+      case 429, 503 -> Kind.THROTTLED;
+      case 408, 502, 504 -> Kind.UNKNOWN;
+      default -> Kind.REFUSED;
+    };
   }
 
   private void abort(ChannelHandlerContext context, Throwable cause) {

@@ -138,7 +138,7 @@ class WebhookClientTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"400, REFUSED", "500, REFUSED", "429, UNKNOWN", "503, UNKNOWN"})
+  @CsvSource({"400, REFUSED", "500, REFUSED", "429, THROTTLED", "503, THROTTLED", "502, UNKNOWN"})
   void distinguishesARefusalFromAnOverload(int statusCode, Kind expectedKind) throws Exception {
     startClient(createTarget(), Duration.ofMinutes(1));
     CompletableFuture<?> result = client.sendEvents(EVENTS);

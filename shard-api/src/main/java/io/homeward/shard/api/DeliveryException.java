@@ -12,6 +12,8 @@ public final class DeliveryException extends IOException {
     UNREACHABLE,
     /** The target has answered, and may accept other events. */
     REFUSED,
+    /** The target asks for fewer requests. */
+    THROTTLED,
     TIMED_OUT,
     /** Either the events or the target's load may be the cause. */
     UNKNOWN

@@ -189,6 +189,42 @@ class FaultyTargetTest {
   }
 
   @Test
+  void webhookWithARateLimitKeepsItsLargeBatches() {
+    startWebhook(100);
+    var nextAllowedNanos = new AtomicLong();
+    cluster.eventPublisher =
+        (_, events) -> {
+          if (cluster.scheduler.getNanoTime() < nextAllowedNanos.get()) {
+            return failedFuture(new DeliveryException(Kind.THROTTLED, "status=429"));
+          }
+          nextAllowedNanos.set(cluster.scheduler.getNanoTime() + 1_000_000_000);
+          acceptEvents(events);
+          return completedFuture(null);
+        };
+
+    putKeys(createKeys(6000, _ -> false));
+    runSeconds(300);
+
+    assertThat(acceptedKeys.size()).isEqualTo(6000);
+  }
+
+  @Test
+  void webhookThatIsSlowButParallelGetsMoreRequestsAtOnce() {
+    startWebhook(1);
+    putKeys(createKeys(40, _ -> false));
+    runSeconds(1);
+    cluster.eventPublisher =
+        (_, events) ->
+            Futures.sleep(cluster.scheduler, Duration.ofSeconds(20))
+                .thenRun(() -> acceptEvents(events));
+
+    putKeys(createKeys(6000, _ -> false));
+    runSeconds(900);
+
+    assertThat(acceptedKeys.size()).isGreaterThan(5000);
+  }
+
+  @Test
   void unreachableTargetGetsOneProbeAtATime() {
     refusalKind = Kind.UNREACHABLE;
     startWebhook(1);

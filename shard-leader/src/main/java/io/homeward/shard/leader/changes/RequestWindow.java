@@ -16,11 +16,8 @@ final class RequestWindow {
   /** A response within this time shows that no long queue has formed at the target. */
   private static final long FAST_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** Half of a webhook's timeout. */
-  private static final long SLOW_NANOS = Duration.ofSeconds(15).toNanos();
-
   private static final long MIN_PAUSE_NANOS = Duration.ofMillis(25).toNanos();
-  private static final long MAX_UNREACHABLE_PAUSE_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long MAX_OUTAGE_PAUSE_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** If the event may be the cause, the next one must not wait long. */
   private static final long MAX_PAUSE_NANOS = Duration.ofMillis(200).toNanos();
@@ -71,7 +68,7 @@ final class RequestWindow {
       size = Math.min(size + 2, maxSize);
     } else if (isResponsive || latencyNanos < minLatencyNanos * 3 / 2) {
       size = Math.min(size + 1, maxSize);
-    } else if (latencyNanos < SLOW_NANOS) {
+    } else {
       size = Math.min(size + 1 / size, maxSize);
     }
   }
@@ -91,7 +88,9 @@ final class RequestWindow {
           Math.clamp(
               2 * pauseNanos,
               MIN_PAUSE_NANOS,
-              kind == Kind.UNREACHABLE ? MAX_UNREACHABLE_PAUSE_NANOS : MAX_PAUSE_NANOS);
+              kind == Kind.UNREACHABLE || (kind == Kind.THROTTLED && eventCount > 1)
+                  ? MAX_OUTAGE_PAUSE_NANOS
+                  : MAX_PAUSE_NANOS);
     }
     size = Math.max(1, size / 2);
     return Duration.ofNanos(pauseNanos);

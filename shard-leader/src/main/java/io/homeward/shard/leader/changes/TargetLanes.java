@@ -36,9 +36,16 @@ final class TargetLanes {
    */
   private static final int MAX_SPLITTING_FAILURE_COUNT = 32;
 
+  /** Halves would be further requests for a target that limits them, so a batch first waits. */
+  private static final int MAX_THROTTLE_COUNT = 12;
+
   private record Demand(Sender sender, int rowCount, long bytes) {}
 
-  private record Request(Sender sender, List<PendingEvent> events) {}
+  private record Request(Sender sender, List<PendingEvent> events, int throttleCount) {
+    Request(Sender sender, List<PendingEvent> events) {
+      this(sender, events, 0);
+    }
+  }
 
   private final EventDispatcher dispatcher;
   private final Scheduler scheduler;
@@ -224,6 +231,14 @@ final class TargetLanes {
       // A new event gets its attempt at once, however many were refused before it.
       if (kind != Kind.REFUSED || this == retries) {
         pauseRequests(window.recordFailure(kind, epoch, eventCount));
+      }
+      if (kind == Kind.THROTTLED
+          && eventCount > 1
+          && request.throttleCount() < MAX_THROTTLE_COUNT) {
+        request.sender().handleOutcome(List.of(), failure);
+        waiting.addLast(
+            new Request(request.sender(), request.events(), request.throttleCount() + 1));
+        return;
       }
       if (isWebhook
           && eventCount > 1
