@@ -114,6 +114,7 @@ public final class ReplicationService implements AutoCloseable {
     interimReplicas.registerHandler(server);
     storage.setAnnouncementListener(pendingPlacements::addLocation);
     scheduler.execute(inventory::tick);
+    scheduler.execute(pendingPlacements::tick);
     ticker =
         scheduler.scheduleRepeatedly(
             TICK_INTERVAL,

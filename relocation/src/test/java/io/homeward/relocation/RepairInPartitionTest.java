@@ -28,4 +28,25 @@ class RepairInPartitionTest {
     cluster.assertHealthyAfter(60);
     writer.assertAllReadable();
   }
+
+  @Test
+  void pendingExtentSurvivesSpacedLossesAfterAPowerCutThatFollowsItsFirstAppend() {
+    long extentId = writer.writeOpenExtent(100_000, 11, 12, 13);
+    cluster.ownedFragments.add(SimulatedWriter.createFragment(extentId, 0, 100_000));
+    cluster.health.setRegionReachable(NEARBY, false);
+    cluster.setDropFilter(DrainTest::crossesLink);
+    for (int nodeId = 11; nodeId <= 13; nodeId++) {
+      cluster.start(nodeId, cluster.getDisk(nodeId), SimulatedCluster.CAPACITY_BYTES);
+    }
+
+    for (int nodeId = 11; nodeId <= 13; nodeId++) {
+      cluster.kill(nodeId);
+      cluster.runForSeconds(25);
+    }
+
+    cluster.setDropFilter(_ -> false);
+    cluster.health.setRegionReachable(NEARBY, true);
+    cluster.runForSeconds(30);
+    writer.assertAllReadable();
+  }
 }

@@ -66,6 +66,13 @@ final class SimulatedWriter {
 
   /** Under a code, {@code length} is a number of whole stripes. */
   long writeOpenExtent(Layout layout, int length, Integer... nodeIds) {
+    long extentId = registerExtent(layout, nodeIds);
+    appendBytes(extentId, length);
+    return extentId;
+  }
+
+  /** Returns an open extent without bytes. */
+  long registerExtent(Layout layout, Integer... nodeIds) {
     String region = cluster.view.getSnapshot().getNode(nodeIds[0]).getRegion();
     var spec =
         ExtentSpec.newBuilder()
@@ -81,7 +88,6 @@ final class SimulatedWriter {
     long extentId = location.getExtentId();
     registeredLocationsByExtentId.put(
         extentId, isAnnouncing ? location : location.toBuilder().clearNeedsAnnouncement().build());
-    appendBytes(extentId, length);
     return extentId;
   }
 

@@ -76,9 +76,15 @@ public final class PendingPlacements {
         (_, ids) -> handleSearch(ids.getExtentIdsList()));
   }
 
-  /** Records the location that an extent's first append has carried. */
+  /**
+   * Records the location that an extent's first append has carried. It starts the save at once,
+   * since a power cut may be followed by a partition, in which no inventory supplies the record.
+   */
   public void addLocation(ExtentLocation location) {
     mergeRecord(PlacementRecord.newBuilder().setLocation(location).build());
+    if (isLoaded && unsavedExtentIds.contains(location.getExtentId())) {
+      saveChange(location.getExtentId());
+    }
   }
 
   /** Takes the shard's {@code record} whatever its epoch, which a resume may have lowered. */

@@ -58,6 +58,7 @@ public final class CatalogLeader implements AutoCloseable {
   private final LeaseManager leases;
   private final TaskScheduler tasks;
   private final RedundancyChecker redundancy;
+  private final UnattendedExtentMonitor unattendedExtents;
   private final OpenExtentReports reports;
   private final StreamCoordinator streams;
   private final PlacementRestorer restorer;
@@ -90,6 +91,7 @@ public final class CatalogLeader implements AutoCloseable {
     tasks = new TaskScheduler(environment, log, planner, leasePlanner, backoff, hints);
     streams = new StreamCoordinator(log, tasks, reports);
     redundancy = new RedundancyChecker(environment, log, tasks);
+    unattendedExtents = new UnattendedExtentMonitor(environment, log, sessions, planner, tasks);
     restorer = new PlacementRestorer(environment, log);
     deleter = new ReplicaDeleter(environment, log);
     spreadScanner = new SpreadScanner(environment, log, tasks, homeRegion);
@@ -170,6 +172,7 @@ public final class CatalogLeader implements AutoCloseable {
 
   private void tick() {
     sessions.tick();
+    unattendedExtents.tick();
     leases.tick();
     reports.removeExpired();
     tasks.tick();

@@ -1,6 +1,7 @@
 package io.homeward.shard.leader.session;
 
 import static io.homeward.shard.client.ExtentCatalogClient.PARTITION_TIMEOUT;
+import static io.homeward.shard.client.ExtentCatalogClient.RENEWAL_INTERVAL;
 
 import com.google.common.collect.Comparators;
 import io.homeward.common.Futures;
@@ -31,6 +32,9 @@ public final class SessionManager {
 
   /** The timeout of a gateway whose own region reports it as down. */
   private static final Duration DOWN_GATEWAY_TIMEOUT = Duration.ofSeconds(8);
+
+  /** A gateway that has renewed within this time still seals its extents itself. */
+  private static final Duration CUT_OFF_SILENCE = RENEWAL_INTERVAL.multipliedBy(2);
 
   private static final Duration RECOVERY_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_CONCURRENT_RECOVERIES = 8;
@@ -102,6 +106,24 @@ public final class SessionManager {
         .filter(sessionId -> !log.getLocalState().isSessionActive(sessionId))
         .toList()
         .forEach(this::end);
+  }
+
+  /** Returns whether the session's gateway can seal no extent. */
+  public boolean isEndedOrCutOff(long sessionId) {
+    Lease lease = leasesBySessionId.get(sessionId);
+    return lease == null
+        || (isCutOff(sessionId)
+            && environment.getNanoTime() - lease.renewedNanos() > CUT_OFF_SILENCE.toNanos());
+  }
+
+  /** Ends a session that only a partition keeps active. */
+  public void expireIfCutOff(long sessionId) {
+    if (leasesBySessionId.containsKey(sessionId) && isEndedOrCutOff(sessionId)) {
+      LOG.warn(
+          "Ending sessionId={} of a cut-off gateway, because one of its open extents needs repair",
+          Long.toHexString(sessionId));
+      end(sessionId);
+    }
   }
 
   public void tick() {

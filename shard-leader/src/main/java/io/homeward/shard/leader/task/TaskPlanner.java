@@ -17,7 +17,9 @@ import io.homeward.shard.leader.placement.LeasePlanner;
 import io.homeward.shard.leader.task.Task.Action;
 import io.homeward.shard.leader.task.Task.Route;
 import io.homeward.shard.state.catalog.CatalogReader;
+import io.homeward.storage.Placements;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -56,6 +58,17 @@ public final class TaskPlanner {
     return Comparators.min(MAX_SHORT_REPAIR_DELAY, environment.settings().repairDelay());
   }
 
+  private Duration getRepairDelay(ExtentRow row) {
+    return ExtentRows.getRegion(row).equals(homeRegion) && nodes.countSpareReplicas(row) > 0
+        ? environment.settings().repairDelay()
+        : getShortRepairDelay();
+  }
+
+  /** Returns whether a replica is damaged, or its node has been down for the repair delay. */
+  public boolean needsRepair(ExtentRow row) {
+    return !listFailedReplicas(row, getRepairDelay(row), Set.of()).isEmpty();
+  }
+
   /**
    * Plans for a sealed extent.
    *
@@ -80,10 +93,8 @@ public final class TaskPlanner {
     }
     boolean isHome = ExtentRows.getRegion(row).equals(homeRegion);
     boolean isLastCopy = nodes.countSpareReplicas(row) <= 0;
-    Duration delay =
-        isHome && !isLastCopy ? environment.settings().repairDelay() : getShortRepairDelay();
     List<Replica> failed =
-        listFailedReplicas(row, isAwaited ? Duration.ZERO : delay, silentReplicaIds);
+        listFailedReplicas(row, isAwaited ? Duration.ZERO : getRepairDelay(row), silentReplicaIds);
     Optional<Task> prefixRepair = planHomePrefixRepair(row, !failed.isEmpty());
     if (prefixRepair.isPresent()) {
       return prefixRepair;
@@ -214,19 +225,27 @@ public final class TaskPlanner {
 
   private Optional<Task> planPrefixCopy(
       ExtentRow row, List<Replica> failed, TaskPriority priority) {
-    int spareCount =
-        ExtentRows.countSpareReplicas(
-            ExtentRows.getPlacement(row),
-            replica -> nodes.isIntact(row, replica) && !failed.contains(replica));
+    Predicate<Replica> isUsable =
+        replica -> nodes.isIntact(row, replica) && !failed.contains(replica);
+    int spareCount = ExtentRows.countSpareReplicas(ExtentRows.getPlacement(row), isUsable);
     if (spareCount >= ExtentRows.TOLERATED_FAILURE_COUNT) {
       return Optional.empty();
     }
     if (row.getLease().getKind() == TaskKind.TASK_KIND_STREAM) {
       return createTimedTask(row, Action.PREEMPT, 0);
     }
-    return row.hasLease()
+    // A failed replica stays in the placement, also once an earlier copy stands in for it.
+    Set<Integer> codeIndexes = new HashSet<>();
+    filterReplicas(row, isUsable).forEach(replica -> codeIndexes.add(replica.getCodeIndex()));
+    boolean isCoded = Placements.isCoded(ExtentRows.getPlacement(row).getLayout());
+    List<Replica> replaced =
+        failed.stream()
+            .filter(replica -> !isCoded || codeIndexes.add(replica.getCodeIndex()))
+            .limit(ExtentRows.TOLERATED_FAILURE_COUNT - spareCount)
+            .toList();
+    return row.hasLease() || replaced.isEmpty()
         ? Optional.empty()
-        : createTask(row, Action.COPY_PREFIX, priority, failed);
+        : createTask(row, Action.COPY_PREFIX, priority, replaced);
   }
 
   /** Repairs within the extent's region if it has room, and otherwise rewrites it at home. */

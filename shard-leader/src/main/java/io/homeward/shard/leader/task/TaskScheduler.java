@@ -87,7 +87,7 @@ public final class TaskScheduler {
     log.getLocalState().findExtent(extentId).ifPresent(this::schedule);
   }
 
-  void scheduleIfAbsent(long extentId) {
+  public void scheduleIfAbsent(long extentId) {
     if (!queue.contains(extentId)) {
       reschedule(extentId);
     }
