@@ -44,6 +44,7 @@ final class WriteCounts implements Closeable {
   WriteCounts(Path logDirectory) throws IOException {
     path = logDirectory.resolve(FILE_NAME);
     slotsByGroupId = readSlots(path);
+    DurableFiles.breakHardLink(path);
     file = new RandomAccessFile(path.toFile(), "rw");
     identity = PathIdentity.trackExisting(path);
   }

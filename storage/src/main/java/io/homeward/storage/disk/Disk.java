@@ -102,6 +102,9 @@ public interface Disk {
   /** Renames a file that no writer has open. */
   CompletableFuture<Void> rename(String name, String newName);
 
+  /** Like {@link #rename}, but fails if the file has a hard link, as from a backup. */
+  CompletableFuture<Void> renameForReuse(String name, String newName);
+
   /** Deletes the file if it exists. */
   CompletableFuture<Void> delete(String name);
 }

@@ -2,12 +2,15 @@ package io.homeward.storage.disk;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * go to the disks in proportion to their free space, and urgent ones to the journal's disk. Call
  * {@link #listFiles} first.
  *
- * <p>A file can be created again while its disk is absent. Once that returns, the second file found
- * is listed under an alias, by which it can only be deleted.
+ * <p>Several disks have a file of one name if it was created again while its disk was absent, or if
+ * an operator has copied a disk. The largest counts, and of equal ones that on a disk which takes
+ * new files. The others are listed under an alias, by which they can only be deleted.
  */
 public final class DiskSet implements Disk {
   /**
@@ -110,7 +114,15 @@ public final class DiskSet implements Disk {
   /** A disk that cannot be listed is left out for good. */
   @Override
   public CompletableFuture<List<String>> listFiles() {
-    return Futures.collectAll(devices.stream().map(this::registerFiles).toList())
+    ListMultimap<String, Device> otherDevicesByFile = LinkedListMultimap.create();
+    return Futures.collectAll(
+            devices.stream().map(device -> registerFiles(device, otherDevicesByFile)).toList())
+        .thenCompose(
+            _ ->
+                Futures.collectAll(
+                    otherDevicesByFile.keySet().stream()
+                        .map(name -> resolveDuplicates(name, otherDevicesByFile.get(name)))
+                        .toList()))
         .thenCompose(_ -> getUsableBytes())
         .thenApply(
             _ ->
@@ -118,7 +130,8 @@ public final class DiskSet implements Disk {
                     .toList());
   }
 
-  private CompletableFuture<Void> registerFiles(Device device) {
+  private CompletableFuture<Void> registerFiles(
+      Device device, ListMultimap<String, Device> otherDevicesByFile) {
     if (device.member.disk() == null) {
       device.health.recordAbsence(device.member.absenceCause());
       return CompletableFuture.completedFuture(null);
@@ -126,7 +139,14 @@ public final class DiskSet implements Disk {
     return device
         .disk
         .listFiles()
-        .thenAccept(names -> names.forEach(name -> registerFile(device, name)))
+        .thenAccept(
+            names -> {
+              for (String name : names) {
+                if (!device.equals(devicesByFile.computeIfAbsent(name, _ -> device))) {
+                  otherDevicesByFile.put(name, device);
+                }
+              }
+            })
         .exceptionally(
             failure -> {
               device.health.recordAbsence(Futures.unwrap(failure).toString());
@@ -134,11 +154,31 @@ public final class DiskSet implements Disk {
             });
   }
 
-  private void registerFile(Device device, String name) {
-    if (!device.equals(devicesByFile.computeIfAbsent(name, _ -> device))) {
-      duplicatesByAlias.put(
-          name + ALIAS_SEPARATOR + devices.indexOf(device), new Duplicate(device, name));
-    }
+  private CompletableFuture<Void> resolveDuplicates(String name, List<Device> otherDevices) {
+    List<Device> holders =
+        Stream.concat(Stream.of(findDevice(name)), otherDevices.stream()).toList();
+    return Futures.collectAll(
+            holders.stream()
+                .map(device -> device.disk.getFileSize(name).exceptionally(_ -> -1L))
+                .toList())
+        .thenAccept(
+            sizes -> {
+              Device selected =
+                  Collections.max(
+                      holders,
+                      Comparator.comparing((Device device) -> sizes.get(holders.indexOf(device)))
+                          .thenComparing(
+                              device ->
+                                  device.member.takesReplicas() || device.member.takesJournal()));
+              devicesByFile.put(name, selected);
+              for (Device device : holders) {
+                if (!device.equals(selected)) {
+                  duplicatesByAlias.put(
+                      name + ALIAS_SEPARATOR + devices.indexOf(device),
+                      new Duplicate(device, name));
+                }
+              }
+            });
   }
 
   @Override
@@ -251,9 +291,19 @@ public final class DiskSet implements Disk {
     return findDevice(name).disk.read(name, position, length, usesPageCache, decoder);
   }
 
-  /** Fails on a disk that takes no new replica, since a rename prepares a file for reuse. */
   @Override
   public CompletableFuture<Void> rename(String name, String newName) {
+    return routeRename(name, newName, disk -> disk.rename(name, newName));
+  }
+
+  @Override
+  public CompletableFuture<Void> renameForReuse(String name, String newName) {
+    return routeRename(name, newName, disk -> disk.renameForReuse(name, newName));
+  }
+
+  /** Fails on a disk that takes no new replica, since a rename prepares a file for writes. */
+  private CompletableFuture<Void> routeRename(
+      String name, String newName, Function<Disk, CompletableFuture<Void>> rename) {
     Device device = findDevice(name);
     if (!listReplicaDevices().contains(device)) {
       return failLater("disk=%s takes no new file".formatted(device.member.name()));
@@ -261,7 +311,7 @@ public final class DiskSet implements Disk {
     // A rename that times out may still take effect, so no other disk may get the new name.
     devicesByFile.put(newName, device);
     device.deletions.cancelDeletion(newName);
-    return device.disk.rename(name, newName).thenRun(() -> devicesByFile.remove(name));
+    return rename.apply(device.disk).thenRun(() -> devicesByFile.remove(name));
   }
 
   private void recordRename(Device device, String name, String newName) {

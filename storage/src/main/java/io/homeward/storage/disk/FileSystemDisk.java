@@ -191,6 +191,20 @@ public final class FileSystemDisk implements Disk {
         .thenApply(_ -> null);
   }
 
+  @Override
+  public CompletableFuture<Void> renameForReuse(String name, String newName) {
+    Path file = directory.resolve(name);
+    return submit(
+        writeThreads,
+        () -> {
+          if (DurableFiles.hasHardLink(file)) {
+            throw new IOException("file=%s has a hard link".formatted(file));
+          }
+          moveFile(file, newName);
+          return null;
+        });
+  }
+
   private Path moveFile(Path file, String newName) throws IOException {
     return Files.move(file, directory.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
   }

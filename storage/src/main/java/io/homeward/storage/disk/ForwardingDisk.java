@@ -52,6 +52,11 @@ public record ForwardingDisk(Disk target, Scheduler owner, Scheduler caller) imp
   }
 
   @Override
+  public CompletableFuture<Void> renameForReuse(String name, String newName) {
+    return forward(() -> target.renameForReuse(name, newName));
+  }
+
+  @Override
   public CompletableFuture<Void> delete(String name) {
     return forward(() -> target.delete(name));
   }

@@ -144,6 +144,11 @@ final class MonitoredDisk implements Disk {
   }
 
   @Override
+  public CompletableFuture<Void> renameForReuse(String name, String newName) {
+    return submit(OperationQueue.WRITE, _ -> getTarget().renameForReuse(name, newName));
+  }
+
+  @Override
   public CompletableFuture<Void> delete(String name) {
     return submit(OperationQueue.DELETE, _ -> getTarget().delete(name));
   }

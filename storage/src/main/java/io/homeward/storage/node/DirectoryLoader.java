@@ -115,6 +115,7 @@ final class DirectoryLoader {
           new FileName.SealedReplica(file.id(), Math.min(replica.sealedLength, file.length())));
     }
     replica.sealedLength = Math.max(replica.sealedLength, file.length());
+    replica.needsSizeCheck = true;
   }
 
   /** Recovers one replica at a time, which bounds memory. */

@@ -6,7 +6,7 @@ import java.util.HexFormat;
 
 /**
  * The name of a file in the storage directory. A sealed replica's name holds its length, so a node
- * starts from one directory listing, without opening or inspecting any sealed file.
+ * starts from one directory listing, and checks a sealed file's size only before it reports on it.
  */
 sealed interface FileName {
   /** Marks the version of the directory's formats. */

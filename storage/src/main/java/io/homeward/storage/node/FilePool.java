@@ -118,7 +118,7 @@ final class FilePool {
     allStaleBytes.add(staleBytes);
     String freeName = new FileName.Free(nextSequence++).toString();
     pooledBytes += size;
-    return disk.rename(name, freeName)
+    return disk.renameForReuse(name, freeName)
         .thenRun(
             () -> {
               var file = new FreeFile(freeName, size, staleBytes);

@@ -13,12 +13,14 @@ import io.homeward.rpc.Envelope;
 import io.homeward.storage.ByteRanges;
 import io.homeward.storage.Placements;
 import io.homeward.storage.ReadResponses;
+import io.homeward.storage.disk.BlockFormat;
 import io.homeward.storage.disk.Buffers;
 import io.homeward.storage.disk.Disk;
 import io.homeward.storage.disk.DiskUnavailableException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -106,6 +108,44 @@ final class ReplicaReadService {
           }
           return failure == null;
         });
+  }
+
+  /**
+   * Marks those of {@code replicas} as corrupt whose file is shorter than its name says, as after
+   * an interrupted copy. It checks each file once, and one at a time, so that no read waits long.
+   */
+  CompletableFuture<Void> checkFileSizes(List<StoredReplica> replicas) {
+    CompletableFuture<Void> checked = completedFuture(null);
+    for (StoredReplica replica : replicas) {
+      if (replica.needsSizeCheck) {
+        checked = checked.thenCompose(_ -> checkFileSize(replica));
+      }
+    }
+    return checked;
+  }
+
+  private CompletableFuture<Void> checkFileSize(StoredReplica replica) {
+    if (!replica.needsSizeCheck || replica.writer != null || replica.needsRepair()) {
+      return completedFuture(null);
+    }
+    String name = replica.getFile(disk).name();
+    long expectedSize = BlockFormat.getFileSize(replica.sealedLength);
+    return disk.getFileSize(name)
+        .handle(
+            (size, failure) -> {
+              if (failure != null) {
+                reportFailure(replica, failure);
+              } else if (size < expectedSize) {
+                reportFailure(
+                    replica,
+                    new EOFException(
+                        "file=%s has size=%d, below expectedSize=%d"
+                            .formatted(name, size, expectedSize)));
+              } else {
+                replica.needsSizeCheck = false;
+              }
+              return null;
+            });
   }
 
   private CompletableFuture<ByteBuf> readWhenDue(StoredReplica replica, List<ByteRange> ranges) {

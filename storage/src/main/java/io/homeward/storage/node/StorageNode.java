@@ -2,6 +2,7 @@ package io.homeward.storage.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import io.homeward.cluster.view.DiskUsage;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
@@ -12,7 +13,10 @@ import io.homeward.protocol.storage.DeleteReplicasResponse;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.InspectReplicasRequest;
 import io.homeward.protocol.storage.InspectReplicasResponse;
+import io.homeward.protocol.storage.ListReplicasRequest;
+import io.homeward.protocol.storage.ListReplicasResponse;
 import io.homeward.protocol.storage.ReplicaInfo;
+import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.protocol.storage.SealResponse;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.RpcClient;
@@ -277,22 +281,36 @@ public final class StorageNode implements AutoCloseable {
           scheduleUsageUpdate();
           return completedFuture(DeleteReplicasResponse.getDefaultInstance());
         });
-    server.register(
-        StorageMethods.LIST,
-        replicaScheduler,
-        (_, request) -> completedFuture(store.listReplicas(request)));
+    server.register(StorageMethods.LIST, replicaScheduler, (_, request) -> listReplicas(request));
     server.register(
         StorageMethods.INSPECT, replicaScheduler, (_, request) -> inspectReplicas(request));
   }
 
+  private CompletableFuture<ListReplicasResponse> listReplicas(ListReplicasRequest request) {
+    ListReplicasResponse page = store.listReplicas(request);
+    List<StoredReplica> replicas =
+        findReplicas(Lists.transform(page.getReplicasList(), ReplicaInfo::getKey));
+    return reads
+        .checkFileSizes(replicas)
+        .thenApply(
+            _ ->
+                page.toBuilder()
+                    .clearReplicas()
+                    .addAllReplicas(Lists.transform(replicas, StoredReplica::toInfo))
+                    .build());
+  }
+
+  private List<StoredReplica> findReplicas(List<ReplicaKey> keys) {
+    return keys.stream()
+        .map(key -> store.findReplica(ReplicaId.of(key)))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   private CompletableFuture<InspectReplicasResponse> inspectReplicas(
       InspectReplicasRequest request) {
-    List<StoredReplica> replicas =
-        request.getKeysList().stream()
-            .map(key -> store.findReplica(ReplicaId.of(key)))
-            .filter(Objects::nonNull)
-            .toList();
-    CompletableFuture<Void> verified = completedFuture(null);
+    List<StoredReplica> replicas = findReplicas(request.getKeysList());
+    CompletableFuture<Void> verified = reads.checkFileSizes(replicas);
     if (request.getVerify()) {
       for (StoredReplica replica : replicas) {
         verified =

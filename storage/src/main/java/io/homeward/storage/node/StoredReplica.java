@@ -25,6 +25,9 @@ final class StoredReplica {
   /** Empty for a replica from before the node's start. */
   OptionalLong firstAppendNanos = OptionalLong.empty();
 
+  /** Whether only the file's name, from before the node's start, shows {@link #sealedLength}. */
+  boolean needsSizeCheck;
+
   boolean isCorrupt;
   boolean isOnLostDisk;
 

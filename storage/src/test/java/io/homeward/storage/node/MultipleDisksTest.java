@@ -10,6 +10,7 @@ import io.homeward.protocol.storage.ReadStatus;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageSettings;
 import io.homeward.storage.disk.BlockFormat;
+import io.homeward.storage.disk.Disk;
 import io.homeward.storage.disk.DiskSet;
 import io.homeward.storage.testing.InMemoryDisk;
 import io.homeward.testkit.SimulatedScheduler;
@@ -666,5 +667,45 @@ class MultipleDisksTest {
     runTicks(15);
 
     assertThat(buffers.stream().filter(buffer -> buffer.refCnt() > 0).count()).isZero();
+  }
+
+  /** Copies the disk of replica 0 to a new one, and retires all other data disks. */
+  private InMemoryDisk copyToANewDisk() {
+    losePower();
+    InMemoryDisk copy = disks.get(findDiskIndex(0)).takeSnapshot(scheduler);
+    // The retired disk's listing completes first.
+    copy.setLatency(InMemoryDisk.DEFAULT_LATENCY.multipliedBy(2));
+    firstWritableIndex = disks.size();
+    disks.add(copy);
+    return copy;
+  }
+
+  @Test
+  void keepsAnOpenReplicaOnTheCopyOfARetiredDisk() {
+    appendSuccessfully(0, 0, LARGE_BYTES);
+    appendSuccessfully(0, LARGE_BYTES, SMALL_BYTES);
+    copyToANewDisk();
+    startNode();
+    restartNode();
+
+    disks.set(1, createDisk());
+    disks.set(2, createDisk());
+    restartNode();
+
+    assertThat(readPrefix(0, LARGE_BYTES + SMALL_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+  }
+
+  @Test
+  void readsTheRetiredDiskIfItsCopyIsIncomplete() {
+    sealTwoReplicas();
+    String name = new FileName.SealedReplica(new ReplicaId(1, 0), LARGE_BYTES).toString();
+    disks.replaceAll(disk -> disk.takeSnapshot(scheduler));
+    InMemoryDisk copy = copyToANewDisk();
+    scheduler.await(copy.openWriter(name, Disk.WriteMode.UNSYNCED).truncate(4096));
+    copy.setLatency(InMemoryDisk.FAST_LATENCY);
+
+    startNode();
+
+    assertThat(readPrefix(0, LARGE_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
   }
 }

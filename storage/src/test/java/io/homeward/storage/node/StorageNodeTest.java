@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StorageNodeTest {
@@ -390,5 +391,30 @@ class StorageNodeTest {
 
     assertThatThrownBy(() -> cluster.restartFromSnapshot(NODE, disk))
         .hasMessageContaining("format version=2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"list,0", "list,4096", "inspect,0", "inspect,4096"})
+  void reportsASealedFileThatIsShorterThanItsNameAsCorrupt(String request, int fileSize) {
+    ExtentLocation intact = createExtent();
+    append(0, cluster.createBytes(SMALL_SIZE));
+    cluster.client.seal(extent);
+    cluster.scheduler.runFor(Duration.ofSeconds(20));
+    String name = cluster.getReplicaFileName(NODE);
+    cluster.append(intact, 0, cluster.createBytes(SMALL_SIZE));
+    cluster.client.seal(intact);
+    cluster.scheduler.runFor(Duration.ofSeconds(20));
+    InMemoryDisk disk = cluster.getDisk(NODE).takeSnapshot(cluster.scheduler);
+    cluster.scheduler.await(disk.openWriter(name, Disk.WriteMode.UNSYNCED).truncate(fileSize));
+
+    cluster.restartFromSnapshot(NODE, disk);
+
+    List<ReplicaInfo> replicas =
+        request.equals("list")
+            ? listReplicas(ListReplicasRequest.newBuilder()).getReplicasList()
+            : cluster.scheduler.await(
+                cluster.client.inspectReplicas(
+                    NODE, List.of(getKey(extent), getKey(intact)), /* verify= */ false));
+    assertThat(replicas).extracting(ReplicaInfo::getCorrupt).containsExactly(true, false);
   }
 }

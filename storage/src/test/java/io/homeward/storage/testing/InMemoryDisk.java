@@ -322,6 +322,11 @@ public final class InMemoryDisk implements Disk {
   }
 
   @Override
+  public CompletableFuture<Void> renameForReuse(String name, String newName) {
+    return rename(name, newName);
+  }
+
+  @Override
   public CompletableFuture<Void> delete(String name) {
     return runLater(
         () -> {
