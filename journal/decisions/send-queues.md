@@ -12,7 +12,6 @@ equally finish nothing in time.
 | An unpaced connection gives its channel about 1 MiB, and queues the rest. | The channel cannot drop a frame. Below that size the path of small uploads is unchanged. |
 | A large paced frame is dropped after half of its remaining time. | The other half is for sending it. The caller gets an error at once, and answers `SlowDown`. |
 | Once such a frame with a timeout below 10 s has waited 200 ms, later ones of all threads yield to it. | Pages then finish in turn. Downloads and small frames keep their turns. |
-| Commits over 2 KiB are paced once an event loop sends more than 16 KiB of them per second. | Unpaced bytes wait in the kernel and on the link, where nothing can drop them. A single one keeps its warm connection. |
 | One budget of a quarter of the direct memory. Each destination and class may hold three times what is free. | A region that is cut off cannot take the room of the others. |
 | The payloads of appends are not charged. | Three replicas share one buffer, which the upload's or the copy's limit counts. |
 
@@ -30,7 +29,7 @@ One run each, with `homeward dev`'s memory and five nodes per region, on a share
 | DeleteObjects of as many keys, 100 Mbps, 30 s and 40 s | 95% and 93% of the keys; 68% and 65% in whole batches | `SlowDown`, except for one; half of the admitted batches failed for some keys | A fifth and a third were refused |
 | Uploads with 7 KB of key, metadata and tags, 20 Mbps, 40 s, unpaced | 13% | More than half timed out | 588 of 595 timed out |
 | The same, with the link's delay as a signal for admission (discarded) | 14% | 30% timed out | 359 of 595 timed out |
-| The same, paced | 95% | `SlowDown` | None failed |
+| The same, paced (undone; see below) | 95% | `SlowDown` | None failed |
 
 The refusals after the end were [another bug](../bugs/shedding-never-ended-at-a-low-rate.md), and the first two rows precede its fix.
 Beside those two loads, all small uploads and downloads succeeded. A signal alone failed, probably because the first
@@ -45,6 +44,14 @@ samples for admission did not help.
 | The same, with at most 800 calls per second for checkpoints | Within 22 s | 82% |
 
 The aim was 90%. The remaining calls for checkpoints, the frames' overhead and the pacer's headroom were not measured separately.
+
+## Pacing large commits was undone
+
+Commit 5c02d5da paced commits over 2 KiB as reads, once an event loop sent 16 KiB of them per second. An independent test then
+showed that 100 such uploads per second, 4% of a 50 Mbps link, got `SlowDown` beside 50 downloads. So did the gateway's plain uploads,
+since that wait entered the delay by which all writes are admitted. That needs no overload, so it was worse than the collapse that the
+change had fixed. The next attempt should give these commits their own class, served before reads, and their own meter.
+`ShardCallOverloadTest.pacesCommitsThatAreLargeAndMany` is expected to fail until then.
 
 ## Options that were rejected without a measurement
 

@@ -1,6 +1,5 @@
 package io.homeward.shard.client.routing;
 
-import io.homeward.common.load.DecayingSum;
 import io.homeward.common.load.DelayMeter;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
@@ -17,10 +16,6 @@ public final class QueueDelays {
   /** A link carries few large writes per second, so their samples must last longer. */
   private static final Duration LARGE_WRITE_PERIOD = Duration.ofMillis(300);
 
-  /** The bytes per second of large commits that one router sends without the pacer. */
-  private static final double MAX_UNPACED_COMMIT_RATE = 16 << 10;
-
-  private final DecayingSum largeCommitBytes = new DecayingSum(Duration.ofSeconds(1));
   private final Map<IndexQueue, DelayMeter> meters = new EnumMap<>(IndexQueue.class);
   private boolean hasSeenCongestion;
   private long congestedNanos;
@@ -43,10 +38,7 @@ public final class QueueDelays {
       observeCongestion(nowNanos);
     }
     // The time of a merge depends on the listing, and says little about the load.
-    boolean isTimed =
-        request.getQuery().hasLookup()
-            || requestClass == RequestClass.SMALL
-            || requestClass == RequestClass.PACED_COMMIT;
+    boolean isTimed = request.getQuery().hasLookup() || requestClass == RequestClass.SMALL;
     observeDelay(request, requestClass, (isTimed ? totalNanos : queueNanos) + pacedNanos, nowNanos);
     if (request.getCommand().hasWrite() && requestClass == RequestClass.SMALL) {
       shardWriteDelay.addSample(totalNanos, nowNanos);
@@ -60,19 +52,11 @@ public final class QueueDelays {
       getMeter(IndexQueue.LISTINGS).addSample(delayNanos, nowNanos);
     } else if (request.getQuery().hasLookup()) {
       getMeter(IndexQueue.LOOKUPS).addSample(delayNanos, nowNanos);
-    } else if (requestClass == RequestClass.PACED_COMMIT
-        || (request.getCommand().hasWrite() && requestClass == RequestClass.SMALL)) {
+    } else if (request.getCommand().hasWrite() && requestClass == RequestClass.SMALL) {
       getMeter(IndexQueue.WRITES).addSample(delayNanos, nowNanos);
     } else if (request.getCommand().hasWrite() && requestClass == RequestClass.LARGE) {
       getMeter(IndexQueue.LARGE_WRITES).addSample(delayNanos, nowNanos);
     }
-  }
-
-  /** Counts a large commit, and returns whether it follows so many that it must be paced. */
-  boolean countLargeCommit(int sizeBytes, long nowNanos) {
-    boolean isPaced = largeCommitBytes.getRate(nowNanos) > MAX_UNPACED_COMMIT_RATE;
-    largeCommitBytes.add(sizeBytes, nowNanos);
-    return isPaced;
   }
 
   void observeCongestion(long nowNanos) {

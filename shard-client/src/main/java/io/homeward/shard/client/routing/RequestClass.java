@@ -11,8 +11,6 @@ enum RequestClass {
   SMALL(TrafficClass.CONTROL, 0),
   /** The leader consults other shards, or reads many rows. */
   COMPOUND(TrafficClass.CONTROL, 300),
-  /** One of many commits with kilobytes of metadata, which together could fill the link. */
-  PACED_COMMIT(TrafficClass.READ, 300),
   /** The request or the response is large, and shares the link with other reads. */
   LARGE(TrafficClass.READ, 500),
   /** The leader may read a thousand blocks from disk, so an early hedge would only add load. */
@@ -23,8 +21,8 @@ enum RequestClass {
    */
   private static final int MAX_UNPACED_BATCH_BYTES = 16 << 10;
 
-  /** The pacer lets shorter requests pass at once. */
-  static final int MAX_UNPACED_WRITE_BYTES = 2 << 10;
+  /** One DeleteObjects request sends such a write to every shard. */
+  private static final int MAX_UNPACED_DELETION_BYTES = 2 << 10;
 
   private final TrafficClass trafficClass;
   private final long extraDelayNanos;
@@ -41,7 +39,7 @@ enum RequestClass {
     if (request.hasCommand()) {
       Write write = request.getCommand().getWrite();
       if ((write.getDeleteObjects().getObjectsCount() > 1
-              && request.getSerializedSize() > MAX_UNPACED_WRITE_BYTES)
+              && request.getSerializedSize() > MAX_UNPACED_DELETION_BYTES)
           || (write.hasCompleteUpload() && request.getSerializedSize() > MAX_UNPACED_BATCH_BYTES)) {
         return LARGE;
       }

@@ -40,7 +40,6 @@ final class ShardCall {
   private final CompletableFuture<Envelope<ShardResponse>> result = new CompletableFuture<>();
   private Cancellable timer = () -> {};
   private ShardRequest firstRequest = ShardRequest.getDefaultInstance();
-  private RequestClass firstRequestClass = RequestClass.SMALL;
   private long startNanos;
 
   /** The node that has the last attempt, while that is unanswered and not waiting for a pacer. */
@@ -90,7 +89,7 @@ final class ShardCall {
   private void sendAttemptTo(int nodeId) {
     long sentNanos = scheduler.getNanoTime();
     if (sentNanos - deadlineNanos >= 0) {
-      route.observeTimeout(firstRequest, firstRequestClass, startNanos, sentNanos);
+      route.observeTimeout(firstRequest, startNanos, sentNanos);
       result.completeExceptionally(IndexException.createShardTimeout(route.getShardId()));
       return;
     }
@@ -99,12 +98,11 @@ final class ShardCall {
         createRequest.get().toBuilder()
             .setTimeoutMillis((int) Math.max(1, timeoutNanos / 1_000_000))
             .build();
-    RequestClass requestClass = route.classifyAttempt(request, sentNanos);
     if (attemptCount == 0) {
       firstRequest = request;
-      firstRequestClass = requestClass;
       startNanos = sentNanos;
     }
+    RequestClass requestClass = RequestClass.classify(request);
     var options =
         new CallOptions(
             route.selectTrafficClass(request, requestClass),
@@ -125,20 +123,19 @@ final class ShardCall {
         .whenComplete(
             (response, failure) -> {
               if (failure != null && Futures.unwrap(failure) instanceof RpcException cause) {
-                handleDrop(request, requestClass, sentNanos, cause.getReason());
+                handleDrop(request, sentNanos, cause.getReason());
               }
-              finishAttempt(attempt, nodeId, request, requestClass, sentNanos, response);
+              finishAttempt(attempt, nodeId, request, sentNanos, response);
             });
   }
 
   /** Refuses a call that a send queue has dropped, since another attempt would meet that queue. */
-  private void handleDrop(
-      ShardRequest request, RequestClass requestClass, long sentNanos, RpcException.Reason reason) {
+  private void handleDrop(ShardRequest request, long sentNanos, RpcException.Reason reason) {
     boolean isUnsent = reason == RpcException.Reason.REQUEST_DROPPED;
     if (!isUnsent && reason != RpcException.Reason.RESPONSE_DROPPED) {
       return;
     }
-    route.observeDrop(request, requestClass, sentNanos, scheduler.getNanoTime());
+    route.observeDrop(request, sentNanos, scheduler.getNanoTime());
     // The next attempt of a lookup omits its bytes, and an earlier one may still be answered.
     if (attemptCount == 1 && (request.hasCommand() ? isUnsent : !request.getQuery().hasLookup())) {
       timer.cancel();
@@ -152,13 +149,13 @@ final class ShardCall {
       int attempt,
       int nodeId,
       ShardRequest request,
-      RequestClass requestClass,
       long sentNanos,
       @Nullable Envelope<ShardResponse> response) {
     if (response != null) {
       long nowNanos = scheduler.getNanoTime();
       route.observeLeader(response.message().getLeader(), sentNanos, nowNanos);
       if (response.message().getKindCase() != ShardResponse.KindCase.KIND_NOT_SET) {
+        RequestClass requestClass = RequestClass.classify(request);
         route.observeAnswer(nodeId, nowNanos);
         // A forwarded request may have waited for an election, or for its node's pause to end.
         if (attempt == primaryAttempt && response.message().getLeader().getNodeId() == nodeId) {
@@ -229,7 +226,7 @@ final class ShardCall {
     long nowNanos = scheduler.getNanoTime();
     boolean isRelayed = attemptCount > primaryAttempt && holderNodeId != NO_NODE;
     if (nowNanos - deadlineNanos < 0
-        && route.isWaitingForLink(holderNodeId, firstRequestClass, nowNanos)) {
+        && route.isWaitingForLink(holderNodeId, firstRequest, nowNanos)) {
       scheduleAttempt(RETRY_DELAY_NANOS);
     } else if (nowNanos - deadlineNanos >= 0 || route.tryHedge(holderNodeId, isRelayed, nowNanos)) {
       timedAttemptCount++;

@@ -97,17 +97,6 @@ final class ShardRoute {
     return hostNodeIds.stream().filter(nodeId -> !health.isDown(nodeId)).toList();
   }
 
-  /** Call it once for each attempt. */
-  RequestClass classifyAttempt(ShardRequest request, long nowNanos) {
-    RequestClass requestClass = RequestClass.classify(request);
-    return requestClass == RequestClass.SMALL
-            && request.getCommand().hasWrite()
-            && request.getSerializedSize() > RequestClass.MAX_UNPACED_WRITE_BYTES
-            && queueDelays.countLargeCommit(request.getSerializedSize(), nowNanos)
-        ? RequestClass.PACED_COMMIT
-        : requestClass;
-  }
-
   TrafficClass selectTrafficClass(ShardRequest request, RequestClass requestClass) {
     return requestClass == RequestClass.SMALL
             && hasLookupClass
@@ -233,32 +222,34 @@ final class ShardRoute {
   }
 
   /** Counts a call's timeout as delay, unless the shard has had no leader that answers. */
-  void observeTimeout(
-      ShardRequest request, RequestClass requestClass, long startNanos, long nowNanos) {
+  void observeTimeout(ShardRequest request, long startNanos, long nowNanos) {
     if (clock.hasSampleSince(startNanos) && clock.getSilenceNanos(nowNanos) < MAX_POLL_GAP_NANOS) {
       queueDelays.observeDelay(
           request,
-          requestClass,
+          RequestClass.classify(request),
           Math.max(0, nowNanos - startNanos - getHedgeDelayNanos()),
           nowNanos);
     }
   }
 
   /** Counts a call whose request or response a send queue has dropped as delay. */
-  void observeDrop(ShardRequest request, RequestClass requestClass, long sentNanos, long nowNanos) {
+  void observeDrop(ShardRequest request, long sentNanos, long nowNanos) {
     queueDelays.observeCongestion(nowNanos);
     queueDelays.observeDelay(
-        request, requestClass, Math.max(nowNanos - sentNanos, MIN_DROP_DELAY_NANOS), nowNanos);
+        request,
+        RequestClass.classify(request),
+        Math.max(nowNanos - sentNanos, MIN_DROP_DELAY_NANOS),
+        nowNanos);
   }
 
   /**
    * Returns whether a late call to {@code nodeId} waits for a congested link. Its hedge would wait
    * there too, and double the bytes.
    */
-  boolean isWaitingForLink(int nodeId, RequestClass requestClass, long nowNanos) {
+  boolean isWaitingForLink(int nodeId, ShardRequest request, long nowNanos) {
     return queueDelays.isCongested(nowNanos)
         && nodeId == getPreferredNodeId()
-        && requestClass.getTrafficClass().isPaced();
+        && RequestClass.classify(request).getTrafficClass().isPaced();
   }
 
   void observeLatency(long sentNanos, long receivedNanos) {

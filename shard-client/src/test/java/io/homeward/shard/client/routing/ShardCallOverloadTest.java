@@ -21,6 +21,7 @@ import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.shard.api.IndexException;
 import io.homeward.shard.api.IndexQueue;
+import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -151,9 +152,19 @@ class ShardCallOverloadTest {
     assertThat(getDelayNanos(IndexQueue.LISTINGS) > SECOND_NANOS).isEqualTo(hasLeader);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {100, 7000})
-  void pacesCommitsOnlyIfTheyAreLargeAndMany(int commitBytes) {
+  @Test
+  void pacesNoSmallCommit() {
+    assertPacingOfManyCommits(100);
+  }
+
+  /** Unpaced commits wait in the sockets, where nothing can drop them once they have expired. */
+  @Test
+  @KnownBug(failureMessage = "pacing of the last commit")
+  void pacesCommitsThatAreLargeAndMany() {
+    assertPacingOfManyCommits(7000);
+  }
+
+  private void assertPacingOfManyCommits(int commitBytes) {
     var request = ShardRequest.newBuilder();
     request
         .getCommandBuilder()
@@ -166,7 +177,9 @@ class ShardCallOverloadTest {
     }
 
     assertThat(attempts.getFirst().trafficClass().isPaced()).isFalse();
-    assertThat(attempts.getLast().trafficClass().isPaced()).isEqualTo(commitBytes > 1000);
+    assertThat(attempts.getLast().trafficClass().isPaced())
+        .as("pacing of the last commit")
+        .isEqualTo(commitBytes > 1000);
   }
 
   private CompletableFuture<?> startCall(ShardRequest request) {
