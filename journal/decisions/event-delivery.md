@@ -28,11 +28,10 @@ separate windows, and known bad events cannot shrink that of the new ones.
 | Failure | Window | Pause once the window is 1 | Batch |
 |---|---|---|---|
 | No connection, or no TLS handshake | Halved | Up to 5 s | Read again later, in order |
-| Timeout | Halved, as is the batch size | Up to 200 ms | Halved |
+| Timeout, 408 or 504 | Halved, as is the batch size | Up to 200 ms | Halved |
 | 429 or 503 | Halved | Up to 5 s for a batch, and 200 ms for one event | Halved after 12 repetitions |
-| 408, 502, 504, or no valid response | Halved | Up to 200 ms | Halved |
-| Any other status, for a retry | Halved | Up to 200 ms | Halved |
-| Any other status, for a new event | Unchanged | None | Halved |
+| Any other failure, for a retry | Halved | Up to 200 ms | Halved |
+| Any other failure, for a new event | Unchanged | None | Halved |
 
 After 32 failures in a row, new batches are no longer halved at once. Otherwise a target that answers 500 to everything would get 2,000 requests per batch of 1,000.
 
@@ -40,8 +39,9 @@ Growth by one per success until the first timeout would overshoot, and a slow se
 under 5 s or near their minimum, and otherwise by one per round trip. A first version added one per fast response, and delivered 5,967 of the 6,000 events
 that `EventDeliveryTest` expects in 3 s. It now adds two for a response within 0.5 s.
 
-An independent review by a model found two faults in the first version. It halved a batch at each 429, so a target with a rate limit got single events. And it did not grow the window at all
-beyond 15 s, so a slow but parallel webhook that had once answered quickly kept its first 8 requests.
+An independent review by a model found three faults in the first version. It halved a batch at each 429, so a target with a rate limit got single events. And it did not grow the window at all
+beyond 15 s, so a slow but parallel webhook that had once answered quickly kept its first 8 requests. It also paused new events after a 502 or a closed connection, which is how a handler's exception shows, so
+2,000 damaged clips delayed the valid ones by minutes.
 
 ## The budget
 
@@ -66,7 +66,7 @@ got about 1,100 requests/s from the leader. No profile separates these from the 
 ## What remains
 
 - Retries are in the order of the queue. An event that failed by chance waits for the refused ones before it, at 200 ms each.
-- A run of new events that get a 502, a 503 or a closed connection delays the later ones by up to 200 ms each.
+- A run of new events that get a 429 or 503 delays the later ones by up to 200 ms each.
 - Events on which a webhook hangs look like an overload. A run of them shrinks the window, and each then delays the new events by up to 30 s.
 - Kafka gets one page per queue at a time. A dead partition no longer causes repetitions in the others, but it stops the queue, since a key's records must stay in order.
   Skipping it would need a cursor per partition.

@@ -113,7 +113,8 @@ final class WebhookConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static Kind classifyStatus(int code) {
     return switch (code) {
       case 429, 503 -> Kind.THROTTLED;
-      case 408, 502, 504 -> Kind.UNKNOWN;
+      case 408, 504 -> Kind.TIMED_OUT;
+      case 502 -> Kind.UNKNOWN;
       default -> Kind.REFUSED;
     };
   }

@@ -60,8 +60,10 @@ class FaultyTargetTest {
     assertThat(sumSubscriptions(Subscription::getRowCount)).isEqualTo(200);
   }
 
-  @Test
-  void newEventPassesThousandsOfRefusedOnesWhichAreRetriedSlowly() {
+  @ParameterizedTest
+  @CsvSource({"REFUSED", "UNKNOWN"})
+  void newEventPassesThousandsOfRefusedOnesWhichAreRetriedSlowly(Kind kind) {
+    refusalKind = kind;
     startWebhook(1);
     putKeys(createKeys(6000, _ -> true));
     runSeconds(10);

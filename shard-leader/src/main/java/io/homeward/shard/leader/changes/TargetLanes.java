@@ -228,8 +228,8 @@ final class TargetLanes {
         outage =
             new Failure(Objects.requireNonNull(failure.getMessage()), scheduler.getEpochMillis());
       }
-      // A new event gets its attempt at once, however many were refused before it.
-      if (kind != Kind.REFUSED || this == retries) {
+      // A new event gets its attempt at once, however many bad ones precede it.
+      if (this == retries || (kind != Kind.REFUSED && kind != Kind.UNKNOWN)) {
         pauseRequests(window.recordFailure(kind, epoch, eventCount));
       }
       if (kind == Kind.THROTTLED
