@@ -13,7 +13,8 @@ record IndexCopies(LogLocation location, Optional<LogOwner> owner) {
   /** Group 0 is the cluster map, which has no objects. */
   private static final Pattern COPY_NAME =
       Pattern.compile(
-          "group-[1-9][0-9]*(\\.quarantine|\\.erased|-.+)|log\\.(saved|copy|damaged-.+)");
+          "group-[1-9][0-9]*(\\.quarantine|\\.erased|-.+)|log\\.(saved|copy|damaged-.+)|"
+              + ReplicaImporter.STAGING_NAME);
 
   List<Path> listCopies(Duration minAge) throws IOException {
     Path directory = location.consensusDirectory();

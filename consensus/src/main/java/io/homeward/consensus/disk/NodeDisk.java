@@ -138,8 +138,9 @@ public final class NodeDisk implements AutoCloseable {
   }
 
   /**
-   * Completes each {@link GroupDisk#destroy} that a crash has interrupted. Call it before {@link
-   * #openGroup}. A failure is logged, and the next start repeats the work.
+   * Completes each {@link GroupDisk#destroy} that a crash has interrupted, and deletes the files
+   * that an interrupted import has staged. Call it before {@link #openGroup}. A failure is logged,
+   * and the next start repeats the work.
    */
   public void finishErasures() {
     try {
@@ -155,8 +156,12 @@ public final class NodeDisk implements AutoCloseable {
       if (storedGroupIds.isEmpty() && logLocation.hasLog()) {
         logOpener.openLog().eraseDeletedEntries();
       }
+      Directories.deleteIfExists(directory.resolve(ReplicaImporter.STAGING_NAME));
     } catch (IOException | UncheckedIOException e) {
-      LOG.warn("Cannot erase the log entries of destroyed replicas in directory={}", directory, e);
+      LOG.warn(
+          "Cannot erase the log entries of destroyed or staged replicas in directory={}",
+          directory,
+          e);
     }
   }
 

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * node may not call the cluster, so nothing else can return its replicas to their groups.
  */
 public final class ReplicaImporter {
-  private static final String STAGING_NAME = "importing";
+  static final String STAGING_NAME = "importing";
   private static final String INTERRUPTION_CAUSE = "The import of the replica was interrupted";
 
   static {

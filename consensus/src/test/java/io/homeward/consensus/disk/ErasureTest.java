@@ -42,6 +42,24 @@ class ErasureTest {
   }
 
   @Test
+  void aStartDeletesTheStagedLogOfAnInterruptedImport() throws IOException {
+    Path staging = directory.resolve("importing");
+    try (var staged = new NodeDisk(staging, ConsensusSettings.DEFAULTS)) {
+      appendEntry(staged.openGroup(1, _ -> {}).getLog(), SECRET);
+    }
+    assertThat(listFilesWithSecret()).isNotEmpty();
+
+    try (var node = new NodeDisk(directory, ConsensusSettings.DEFAULTS)) {
+      List<Path> reportedCopies = node.listIndexCopies(Duration.ZERO);
+
+      node.finishErasures();
+
+      assertThat(listFilesWithSecret()).isEmpty();
+      assertThat(reportedCopies).containsExactly(staging);
+    }
+  }
+
+  @Test
   void aDeletedKeyLeavesTheTablesAndTheManifest() throws IOException {
     try (var node = new NodeDisk(directory, ConsensusSettings.DEFAULTS);
         RocksKeyValueStore rows = node.openGroup(1, _ -> {}).openRows()) {
