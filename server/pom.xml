@@ -32,6 +32,12 @@
     </dependency>
     <dependency>
       <groupId>io.homeward</groupId>
+      <artifactId>homeward-cluster</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.homeward</groupId>
       <artifactId>homeward-testkit</artifactId>
       <scope>test</scope>
     </dependency>
