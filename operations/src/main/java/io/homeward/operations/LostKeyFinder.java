@@ -76,8 +76,9 @@ public final class LostKeyFinder {
   }
 
   /**
-   * Lists the objects in lost extents, then those that lost commits have left dangling or a
-   * failover without bytes, and then the unfinished uploads in lost extents.
+   * Lists the objects in lost extents or without their master key, then those that lost commits
+   * have left dangling or a failover without bytes, and then the unfinished uploads in lost
+   * extents.
    */
   LostKeyPage listLostKeys(PageRequest page) {
     ClusterSnapshot snapshot = context.cluster().getView().refresh().join();
@@ -89,7 +90,10 @@ public final class LostKeyFinder {
             shards,
             (admin, shard) ->
                 admin.findLostBytes(List.of(shard), row -> !ExtentRows.mayRecover(row)));
-    List<Scan> scans = createExtentScans(shards, tails, finalTails, /* scansUploads= */ false);
+    FindKeysRequest.Builder listed = createRequest(tails);
+    new MasterKeyCheck(context).findLoadedKeys().ifPresent(listed::setLoadedMasterKeys);
+    FindKeysRequest.Builder lost = createRequest(finalTails);
+    List<Scan> scans = createExtentScans(shards, listed.build(), lost.build());
     for (Shard shard : shards) {
       scans.add(
           new Scan(
@@ -109,7 +113,9 @@ public final class LostKeyFinder {
             _ -> true,
             row -> row.getAvailability() != Availability.READABLE,
             row -> row.getAvailability() == Availability.UNREADABLE));
-    scans.addAll(createExtentScans(shards, tails, finalTails, /* scansUploads= */ true));
+    scans.addAll(
+        createExtentScans(
+            shards, listed.setScansUploads(true).build(), lost.setScansUploads(true).build()));
     return readPage(snapshot, scans, page.cursor());
   }
 
@@ -122,7 +128,8 @@ public final class LostKeyFinder {
     List<Shard> shards = snapshot.listRemainingShards(nodeIds);
     ExtentTails tails =
         collectTails(shards, (admin, shard) -> admin.findBytesAtRisk(List.of(shard), nodeIds));
-    List<Scan> scans = createExtentScans(shards, tails, tails, /* scansUploads= */ false);
+    FindKeysRequest request = createRequest(tails).build();
+    List<Scan> scans = createExtentScans(shards, request, request);
     // The other rows await extents that their catalogs have just shown to be safe.
     Set<Integer> unexaminedIds =
         Sets.union(snapshot.getOtherShardIds(shards), silentShardIds).immutableCopy();
@@ -178,21 +185,19 @@ public final class LostKeyFinder {
     }
   }
 
-  /** An object in {@code tails} may recover unless it also has bytes in {@code finalTails}. */
+  /** An object that {@code listed} finds may recover unless {@code lost} finds it too. */
   private List<Scan> createExtentScans(
-      List<Shard> shards, ExtentTails tails, ExtentTails finalTails, boolean scansUploads) {
+      List<Shard> shards, FindKeysRequest listed, FindKeysRequest lost) {
     List<Scan> scans = new ArrayList<>();
     for (Shard shard : shards) {
       ScanStep step =
           (cursor, findings) -> {
-            FoundKeys found = findKeys(shard, tails, scansUploads, cursor);
+            FoundKeys found = findKeys(shard, listed, cursor);
             Set<FoundKey> finalKeys =
-                finalTails.equals(tails)
+                lost.equals(listed) || found.getKeysCount() == 0
                     ? Set.copyOf(found.getKeysList())
                     : collectKeys(
-                        start -> findKeys(shard, finalTails, scansUploads, start),
-                        cursor,
-                        found.getNextCursor());
+                        start -> findKeys(shard, lost, start), cursor, found.getNextCursor());
             return addObjects(found, key -> !finalKeys.contains(key), findings);
           };
       scans.add(new Scan(shard.getId(), step));
@@ -262,19 +267,18 @@ public final class LostKeyFinder {
     return keys;
   }
 
-  private FoundKeys findKeys(
-      Shard shard, ExtentTails tails, boolean scansUploads, ByteString cursor) {
-    if (tails.isEmpty()) {
+  private static FindKeysRequest.Builder createRequest(ExtentTails tails) {
+    return FindKeysRequest.newBuilder()
+        .addAllExtentIds(tails.getExtentIds())
+        .putAllStartOffsets(tails.startOffsetsByExtentId());
+  }
+
+  private FoundKeys findKeys(Shard shard, FindKeysRequest request, ByteString cursor) {
+    if (request.getExtentIdsCount() == 0 && !request.hasLoadedMasterKeys()) {
       return FoundKeys.getDefaultInstance();
     }
-    var request =
-        FindKeysRequest.newBuilder()
-            .addAllExtentIds(tails.getExtentIds())
-            .putAllStartOffsets(tails.startOffsetsByExtentId())
-            .setScansUploads(scansUploads)
-            .setCursor(cursor)
-            .build();
-    return context.startCall(() -> context.router().findKeys(shard.getId(), request)).join();
+    FindKeysRequest page = request.toBuilder().setCursor(cursor).build();
+    return context.startCall(() -> context.router().findKeys(shard.getId(), page)).join();
   }
 
   /** Returns the cursor that follows {@code found}. */

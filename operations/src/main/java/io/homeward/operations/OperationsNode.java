@@ -90,7 +90,9 @@ public final class OperationsNode {
                 ? new StandbyCheck(context)
                     .omitFormerHomes(checkConsistency(request.verifyBlocks()))
                 : new StandbyCheck(context)
-                    .addComparisons(checkConsistency(request.verifyBlocks())));
+                    .addComparisons(
+                        new MasterKeyCheck(context)
+                            .addFindings(checkConsistency(request.verifyBlocks()))));
     router.requireClientHeader(AdminMethods.CHECK_CONSISTENCY);
     router.permitMonitoring(
         AdminMethods.GET_STATUS, AdminMethods.LOCATE_OBJECT, AdminMethods.LIST_BUCKETS);

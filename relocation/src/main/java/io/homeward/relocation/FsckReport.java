@@ -11,7 +11,8 @@ import java.util.stream.Stream;
  * @param missingExtentCount extents with live bytes that the remaining replicas do not cover
  * @param unrecordedExtentCount those of them with a defective replica on a running node, whose rows
  *     show no loss yet
- * @param danglingObjectCount objects that refer to an extent without a row, or to a released range
+ * @param danglingObjectCount objects that refer to an extent without a row, or to a released range,
+ *     or that need a master key which no gateway has
  * @param underReplicatedExtentCount other extents with a replica that is absent, short, corrupt or
  *     on a node that is down
  * @param concentratedPlacementCount home extents and groups that would not survive the loss of one
@@ -55,6 +56,7 @@ public record FsckReport(
   public FsckReport withIndexFindings(
       List<String> faults, List<String> unchecked, List<String> storageFaults) {
     return withFindings(
+        danglingObjectCount,
         faults.size(),
         standbyDifferenceCount,
         Stream.concat(unreachable.stream(), unchecked.stream()),
@@ -65,14 +67,27 @@ public record FsckReport(
   public FsckReport withStandbyFindings(
       long differenceCount, List<String> unchecked, List<String> descriptions) {
     return withFindings(
+        danglingObjectCount,
         damagedIndexReplicaCount,
         differenceCount,
         Stream.concat(unreachable.stream(), unchecked.stream()),
         Stream.of(problems, descriptions));
   }
 
+  /** Adds objects that cannot be read although their bytes exist. */
+  public FsckReport withUnreadableObjects(
+      long objectCount, List<String> unchecked, List<String> descriptions) {
+    return withFindings(
+        danglingObjectCount + objectCount,
+        damagedIndexReplicaCount,
+        standbyDifferenceCount,
+        Stream.concat(unreachable.stream(), unchecked.stream()),
+        Stream.of(problems, descriptions));
+  }
+
   public FsckReport withoutUnreachable(Set<String> names) {
     return withFindings(
+        danglingObjectCount,
         damagedIndexReplicaCount,
         standbyDifferenceCount,
         unreachable.stream().filter(name -> !names.contains(name)),
@@ -80,6 +95,7 @@ public record FsckReport(
   }
 
   private FsckReport withFindings(
+      long danglingCount,
       long indexFaultCount,
       long differenceCount,
       Stream<String> allUnreachable,
@@ -88,7 +104,7 @@ public record FsckReport(
         checkedReplicaCount,
         missingExtentCount,
         unrecordedExtentCount,
-        danglingObjectCount,
+        danglingCount,
         underReplicatedExtentCount,
         concentratedPlacementCount,
         leakedReplicaCount,

@@ -8,9 +8,16 @@ import java.util.Optional;
  * The backlog and redundancy of all extents.
  *
  * @param backlogsByRegion lacks the regions whose backlog cannot be determined
- * @param totals empty if a shard did not answer
+ * @param knownTotals of the shards that answered
+ * @param isComplete whether all did
  */
-public record ReplicationStatus(Map<String, Backlog> backlogsByRegion, Optional<Totals> totals) {
+public record ReplicationStatus(
+    Map<String, Backlog> backlogsByRegion, Totals knownTotals, boolean isComplete) {
+  /** Returns nothing if a shard did not answer. */
+  public Optional<Totals> totals() {
+    return isComplete ? Optional.of(knownTotals) : Optional.empty();
+  }
+
   /**
    * The live bytes in one region that are not home yet, open extents included.
    *

@@ -59,7 +59,12 @@ final class ReplicationStatusCollector {
         .forEach(this::addToInspection);
     return inspection
         .run(rpc, INSPECTION_TIMEOUT)
-        .thenApply(_ -> new ReplicationStatus(sumBacklogs(), sumTotals()));
+        .thenApply(
+            _ ->
+                new ReplicationStatus(
+                    sumBacklogs(),
+                    sumTotals(),
+                    statisticsByShardId.size() == snapshot.getShards().size()));
   }
 
   private void addToInspection(ExtentRow row) {
@@ -114,10 +119,7 @@ final class ReplicationStatusCollector {
     return Optional.of(total);
   }
 
-  private Optional<Totals> sumTotals() {
-    if (statisticsByShardId.size() < snapshot.getShards().size()) {
-      return Optional.empty();
-    }
+  private Totals sumTotals() {
     long underReplicatedCount =
         listOpenExtents().stream()
             .filter(row -> hasDownReplica(row) && getOpenLiveBytes(row) > 0)
@@ -137,15 +139,14 @@ final class ReplicationStatusCollector {
           .getNodesMap()
           .forEach((nodeId, usage) -> replicaCounts.merge(nodeId, usage.getCount(), Long::sum));
     }
-    return Optional.of(
-        new Totals(
-            underReplicatedCount,
-            unavailableCount,
-            statisticsByShardId.values().stream().anyMatch(CatalogStatistics::getIsSampled),
-            lostCount,
-            unreadableCount,
-            concentratedCount,
-            replicaCounts));
+    return new Totals(
+        underReplicatedCount,
+        unavailableCount,
+        statisticsByShardId.values().stream().anyMatch(CatalogStatistics::getIsSampled),
+        lostCount,
+        unreadableCount,
+        concentratedCount,
+        replicaCounts);
   }
 
   /** Never returns 0 for an extent with bytes, because its releases may lie past those bytes. */

@@ -80,7 +80,7 @@ final class UncatalogedBytes {
     backlogs.keySet().removeAll(unknownRegions);
     backlogs.replaceAll(
         (region, backlog) -> backlog.add(backlogsByRegion.getOrDefault(region, Backlog.EMPTY)));
-    return new ReplicationStatus(backlogs, status.totals().map(this::addCounts));
+    return new ReplicationStatus(backlogs, addCounts(status.knownTotals()), status.isComplete());
   }
 
   private Totals addCounts(Totals totals) {

@@ -8,6 +8,7 @@ import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.RegionState;
+import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.relocation.ReplicationAdmin;
@@ -15,6 +16,7 @@ import io.homeward.relocation.ReplicationStatus;
 import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.api.IndexMethods;
+import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.shard.client.standby.AwaitedCopies;
 import io.homeward.shard.client.standby.AwaitedQueue;
 import io.homeward.shard.client.standby.AwaitedScan;
@@ -123,6 +125,12 @@ class AwaitedBytesSimulationTest {
 
   @Test
   void namesTheKeysThatACopyHasLostWithANearbyRegion() {
+    Fragment fragment =
+        cluster.lookUp(new KeyHistories.ObjectKey(TestMaps.BUCKET_ID, "nearby")).getFragments(0);
+    ExtentCatalogClient catalog = operator.getProcess("fra").sources().catalog();
+    ExtentLocation location =
+        await(catalog.locateReachable(List.of(fragment.getExtentId()))).getFirst();
+    assertThat(catalog.mayHoldBytes(location, fragment)).isTrue();
     destroyRegion("usw");
     await(
         operator
@@ -138,6 +146,16 @@ class AwaitedBytesSimulationTest {
           assertThat(gaps.isEmpty()).isFalse();
           return gaps.equals(new ByteGaps(0, List.of("nearby"), List.of()));
         });
+    assertThat(catalog.mayHoldBytes(location, fragment)).isFalse();
+
+    // A silent home does not hide that loss.
+    cluster.dropRules.add(
+        message ->
+            message.body() instanceof ShardRequest request
+                && cluster.getHomeRegion(request.getShardId()).equals("fra"));
+    ReplicationStatus status = await(operator.getProcess("sin").admin().getStatus());
+    assertThat(status.totals()).isEmpty();
+    assertThat(status.knownTotals().lostExtentCount()).isPositive();
   }
 
   @Test

@@ -70,6 +70,19 @@ public final class Standbys {
                         && bucket.getSettings().getStandby().getHomeRegion().equals(region)));
   }
 
+  /** Returns the standbys in {@code region}, and its buckets that may still await bytes. */
+  public static List<Bucket> listAwaitingCopies(ClusterSnapshot snapshot, String region) {
+    // The pending bytes of a lost home outlast the removal of its copy.
+    boolean hasLostHome = !snapshot.getLostShards().isEmpty();
+    return streamAllCopies(snapshot)
+        .filter(copy -> copy.getHomeRegion().equals(region))
+        .filter(
+            copy ->
+                copy.getSettings().getIsStandby()
+                    || (isPromoted(copy) && (hasStandby(copy) || hasLostHome)))
+        .toList();
+  }
+
   /** Returns the map's buckets and their standbys. */
   public static Stream<Bucket> streamAllCopies(ClusterSnapshot snapshot) {
     return snapshot.getBuckets().stream().flatMap(Standbys::streamCopies);

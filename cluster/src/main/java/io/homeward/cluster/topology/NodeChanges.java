@@ -7,6 +7,7 @@ import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.MapSpread;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
@@ -75,6 +76,11 @@ final class NodeChanges {
     Node node = snapshot.getNode(nodeId);
     if (node.getRolesList().contains(Role.ROLE_STORAGE)) {
       requireNodes(snapshot, node.getRegion(), Role.ROLE_STORAGE, Topology.MIN_STORAGE_NODE_COUNT);
+    }
+    // A gateway copies the bytes that its region awaits.
+    if (node.getRolesList().contains(Role.ROLE_GATEWAY)
+        && !Standbys.listAwaitingCopies(snapshot, node.getRegion()).isEmpty()) {
+      requireNodes(snapshot, node.getRegion(), Role.ROLE_GATEWAY, 1);
     }
     if (snapshot.getHostedGroupIds(nodeId).stream()
         .anyMatch(id -> id != ClusterSnapshot.MAP_GROUP_ID || !MapSpread.isEnabled(snapshot))) {

@@ -9,6 +9,7 @@ import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.RequestedEncryption;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.encryption.ContentSecret;
+import io.homeward.protocol.object.UploadCompletion;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,6 +40,25 @@ public final class ContentKeys {
    * #trackPlaintextUpload} in the same task.
    */
   public @Nullable ContentKey createKey(BucketAccess access) {
+    return createKey(access, masterKeys);
+  }
+
+  /**
+   * Like {@link #createKey}, for a standby's copy of plaintext. Clients see that object as
+   * unencrypted, so it must not depend on a master key, which they would retire.
+   */
+  public @Nullable ContentKey createCopyKey(BucketAccess access) {
+    return createKey(access, MasterKeys.NONE);
+  }
+
+  /** Has the index refuse the parts of {@code completion} that this gateway could not read. */
+  public UploadCompletion addLoadedKeys(UploadCompletion completion) {
+    return view.getSnapshot().featureVersion() < FeatureVersion.V5
+        ? completion
+        : completion.toBuilder().setLoadedMasterKeys(masterKeys.getLoadedIds()).build();
+  }
+
+  private @Nullable ContentKey createKey(BucketAccess access, MasterKeys keys) {
     RequestedEncryption requested = access.encryption();
     if (!requested.isRequired() && !encryptsByDefault(access.bucket())) {
       return null;
@@ -52,7 +72,7 @@ public final class ContentKeys {
     if (requested.hasCustomerKey()) {
       return deriveKey(secret, new DerivationKey(requested.customerKey()));
     }
-    Map.Entry<Long, DerivationKey> masterKey = masterKeys.findCurrentKey();
+    Map.Entry<Long, DerivationKey> masterKey = keys.findCurrentKey();
     return masterKey == null
         ? new ContentKey(secret.build(), new ContentCipher(value))
         : deriveKey(secret.setMasterKeyId(masterKey.getKey()), masterKey.getValue());

@@ -3,6 +3,7 @@ package io.homeward.gateway.encryption;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
+import io.homeward.protocol.encryption.MasterKeyIds;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -62,6 +63,10 @@ public final class MasterKeys {
   /** Returns the keys' public ids, in the order of the file. */
   public List<String> listIds() {
     return keysById.keySet().stream().map(MasterKeys::formatId).toList();
+  }
+
+  MasterKeyIds getLoadedIds() {
+    return MasterKeyIds.newBuilder().addAllIds(keysById.keySet()).build();
   }
 
   /** Returns the ids of the keys that reads have needed, but that are not loaded. */

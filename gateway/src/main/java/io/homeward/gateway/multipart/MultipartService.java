@@ -81,7 +81,11 @@ public final class MultipartService {
                       boolean isRecent = context.getNanoTime() - expiryNanos <= 0;
                       return index
                           .completeUpload(
-                              sessionId, bucket, key, completion, isRecent ? replicas : List.of())
+                              sessionId,
+                              bucket,
+                              key,
+                              context.keys().addLoadedKeys(completion),
+                              isRecent ? replicas : List.of())
                           .thenApply(info -> VersionNames.addName(bucket.bucketId(), key, info));
                     }));
   }

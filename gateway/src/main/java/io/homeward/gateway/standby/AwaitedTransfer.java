@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Copies the bytes of one put or part from the primary's extents to the standby's, like an upload.
- * Ciphertext stays as it is. Plaintext is encrypted with a new secret, like any other upload's.
+ * Ciphertext stays as it is. Plaintext is encrypted with a new secret, but no master key.
  */
 record AwaitedTransfer(
     GatewayContext context,

@@ -192,7 +192,13 @@ final class ShardCopier implements Cancellable {
                   Maps.uniqueIndex(locations, ExtentLocation::getExtentId);
               // The others are lost, or in a home that is away. A rescan finds them again.
               rows.stream()
-                  .filter(row -> streamExtentIds(row).allMatch(locationsById::containsKey))
+                  .filter(
+                      row ->
+                          row.getFragmentsList().stream()
+                              .allMatch(
+                                  each ->
+                                      catalog.mayHoldBytes(
+                                          locationsById.get(each.getExtentId()), each)))
                   .sorted(
                       Comparator.comparing(
                           row -> row.getFragments(0),

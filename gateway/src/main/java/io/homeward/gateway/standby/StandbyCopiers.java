@@ -86,17 +86,7 @@ public final class StandbyCopiers {
   }
 
   private List<Assignment> listAssignments(ClusterSnapshot snapshot) {
-    // The pending bytes of a lost home outlast the removal of its copy.
-    boolean hasLostHome = !snapshot.getLostShards().isEmpty();
-    List<Bucket> buckets =
-        Standbys.streamAllCopies(snapshot)
-            .filter(copy -> copy.getHomeRegion().equals(context.region()))
-            .filter(
-                copy ->
-                    copy.getSettings().getIsStandby()
-                        || (Standbys.isPromoted(copy)
-                            && (Standbys.hasStandby(copy) || hasLostHome)))
-            .toList();
+    List<Bucket> buckets = Standbys.listAwaitingCopies(snapshot, context.region());
     if (buckets.isEmpty()) {
       return List.of();
     }

@@ -34,6 +34,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a gateway's uploads and other writes, and keeps sessions and extents ready for them. */
 public final class UploadService {
@@ -95,6 +96,7 @@ public final class UploadService {
         maxSize,
         isLaterPart,
         /* isCiphertext= */ false,
+        () -> context.keys().createKey(access),
         metrics,
         committer);
   }
@@ -114,6 +116,7 @@ public final class UploadService {
         size,
         /* isLaterPart= */ false,
         isCiphertext,
+        () -> context.keys().createCopyKey(access),
         transferMetrics,
         committer);
   }
@@ -125,6 +128,7 @@ public final class UploadService {
       long maxSize,
       boolean isLaterPart,
       boolean isCiphertext,
+      Supplier<@Nullable ContentKey> createKey,
       GatewayMetrics uploadMetrics,
       Committer<T> committer) {
     if (!isInService) {
@@ -145,7 +149,7 @@ public final class UploadService {
             writer -> {
               uploadMetrics.admissionWait().record(context.getNanoTime() - startNanos, NANOSECONDS);
               access.deadline().endAdmission();
-              ContentKey contentKey = isCiphertext ? null : context.keys().createKey(access);
+              ContentKey contentKey = isCiphertext ? null : createKey.get();
               FlowId flowId = FlowId.create(access.getAccessKeyId(), maxSize);
               RegionStatus region = destination.get();
               LinkRequests.Request linkRequest =

@@ -64,6 +64,13 @@ class ContentKeysTest {
   }
 
   @Test
+  void aStandbysCopyOfPlaintextNeedsNoMasterKey() {
+    ContentKey copy = createKeys(OLD_KEY).createCopyKey(access);
+
+    assertThat(readAesKey(createKeys(NEW_KEY), access, copy)).isEqualTo(copy.cipher().getKey());
+  }
+
+  @Test
   void customerKeyReplacesTheMasterKey() {
     BucketAccess owner = access.withEncryption(RequestedEncryption.forCustomerKey(NEW_KEY));
     BucketAccess other = access.withEncryption(RequestedEncryption.forCustomerKey(OLD_KEY));

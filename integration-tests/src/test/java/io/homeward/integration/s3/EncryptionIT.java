@@ -24,6 +24,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -245,12 +246,17 @@ class EncryptionIT {
         List.of(
             uploadPart(nearby, "mixed", uploadId, 1, new byte[PART_BYTES], _ -> {}),
             uploadPart(CLUSTER.getClient(gateway), "mixed", uploadId, 2, content, _ -> {}));
-    nearby.completeMultipartUpload(
-        each ->
-            each.bucket(BUCKET)
-                .key("mixed")
-                .uploadId(uploadId)
-                .multipartUpload(upload -> upload.parts(parts)));
+    CompleteMultipartUploadRequest completion =
+        CompleteMultipartUploadRequest.builder()
+            .bucket(BUCKET)
+            .key("mixed")
+            .uploadId(uploadId)
+            .multipartUpload(upload -> upload.parts(parts))
+            .build();
+    assertThatExceptionOfType(S3Exception.class)
+        .isThrownBy(() -> nearby.completeMultipartUpload(completion))
+        .withMessageContaining("Part 2 needs the master key");
+    CLUSTER.getClient(gateway).completeMultipartUpload(completion);
 
     assertThat(CLUSTER.getObject(gateway, "old")).isEqualTo(content);
     assertThat(CLUSTER.getObject(gateway, "new")).isEqualTo(content);
@@ -283,6 +289,12 @@ class EncryptionIT {
     // Then no gateway has the new key, and only the failed read shows that it exists.
     CLUSTER.restart(gateway);
     waitForKeyWarning(".* is missing on .*usw-4.*");
+    assertThat(CLUSTER.run("fsck").output()).contains("2 versions or uploads of " + BUCKET);
+    assertThat(CLUSTER.run("lost-keys").output().lines())
+        .allMatch(line -> line.contains("may_recover"))
+        .anyMatch(line -> line.contains("\"new\""))
+        .anyMatch(line -> line.contains("\"mixed\""))
+        .hasSize(2);
     Files.delete(file);
     waitForKeyWarning(".*usw-4.* cannot read .*master.keys.*");
     Files.writeString(file, keys);

@@ -35,12 +35,15 @@ record NodeDrain(
             () -> new AdminException(AdminException.UNAVAILABLE, "A shard did not answer"));
   }
 
+  static long countStaleNodes(OperationsContext context, long mapVersion) {
+    return NodeReports.collect(context).states().values().stream()
+        .filter(state -> state.getMapVersion() < mapVersion)
+        .count();
+  }
+
   /** Counts the replicas only after the map versions, so that none is registered in between. */
   static NodeDrain measure(OperationsContext context, List<Node> nodes, long mapVersion) {
-    long staleNodeCount =
-        NodeReports.collect(context).states().values().stream()
-            .filter(state -> state.getMapVersion() < mapVersion)
-            .count();
+    long staleNodeCount = countStaleNodes(context, mapVersion);
     Totals totals = fetchTotals(context);
     Set<Integer> nodeIds = nodes.stream().map(Node::getId).collect(Collectors.toSet());
     List<AwaitedCopies> awaitingRows =

@@ -123,6 +123,10 @@ public final class NodeOperations {
       context.services().topology().removeNode(node.getId()).join();
       return Progress.createRunning("Node %s is removed.".formatted(node.getName()));
     }
+    // A shard counts the node's replicas as failed only once its leader knows of the removal.
+    if (NodeDrain.countStaleNodes(context, context.getSnapshot().getVersion()) > 0) {
+      return Progress.createRunning("Node %s is removed.".formatted(node.getName()));
+    }
     Totals totals = NodeDrain.fetchTotals(context);
     int indexReplicaCount = context.getSnapshot().getHostedGroupIds(node.getId()).size();
     if (totals.underReplicatedExtentCount() > 0 || indexReplicaCount > 0) {

@@ -105,7 +105,7 @@ public final class RegionOperations {
       context.services().topology().setRegionState(name, RegionState.REGION_STATE_DRAINING).join();
     }
     ClusterSnapshot snapshot = context.getSnapshot();
-    if (!snapshot.getNodes(name).isEmpty()) {
+    if (!Topology.isFinal(state)) {
       long version = step.checkpoint() == 0 ? snapshot.getVersion() : step.checkpoint();
       NodeDrain drain = NodeDrain.measure(context, snapshot.getNodes(name), version);
       if (!snapshot.isAccessEnforced() || !drain.isComplete()) {

@@ -1,11 +1,7 @@
 package io.homeward.operations.status;
 
-import io.homeward.protocol.cluster.Node;
-import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.operations.MasterKeyState;
-import io.homeward.protocol.operations.NodeStateResponse;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,14 +12,7 @@ final class MasterKeyWarnings {
   private MasterKeyWarnings() {}
 
   static List<String> listWarnings(NodeReports reports) {
-    Map<String, MasterKeyState> statesByName = new LinkedHashMap<>();
-    for (Node node : reports.snapshot().getNodes()) {
-      reports
-          .findState(node.getId())
-          .filter(_ -> node.getRolesList().contains(Role.ROLE_GATEWAY))
-          .filter(NodeStateResponse::hasMasterKeys)
-          .ifPresent(state -> statesByName.put(node.getName(), state.getMasterKeys()));
-    }
+    Map<String, MasterKeyState> statesByName = reports.collectMasterKeys();
     List<String> warnings = new ArrayList<>();
     Set<String> keyIds = new TreeSet<>();
     statesByName.forEach(

@@ -15,6 +15,7 @@ import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.operations.GroupState;
 import io.homeward.protocol.operations.LinkActivity;
+import io.homeward.protocol.operations.MasterKeyState;
 import io.homeward.protocol.operations.NodeStateRequest;
 import io.homeward.protocol.operations.NodeStateResponse;
 import io.homeward.rpc.CallOptions;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,6 +59,18 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.allOf(calls).exceptionally(_ -> null).join();
     return new NodeReports(snapshot, states);
+  }
+
+  /** Returns the keys of the gateways that have answered, by node name. */
+  public Map<String, MasterKeyState> collectMasterKeys() {
+    Map<String, MasterKeyState> statesByName = new LinkedHashMap<>();
+    for (Node node : snapshot.getNodes()) {
+      findState(node.getId())
+          .filter(_ -> node.getRolesList().contains(Role.ROLE_GATEWAY))
+          .filter(NodeStateResponse::hasMasterKeys)
+          .ifPresent(state -> statesByName.put(node.getName(), state.getMasterKeys()));
+    }
+    return statesByName;
   }
 
   public Optional<NodeStateResponse> findState(int nodeId) {

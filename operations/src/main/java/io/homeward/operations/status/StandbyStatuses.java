@@ -7,6 +7,7 @@ import io.homeward.common.Futures;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.StandbyStatus;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.Role;
 import io.homeward.shard.client.standby.StandbyInspector;
 import io.homeward.shard.client.standby.StandbyReport;
 import java.time.Instant;
@@ -80,6 +81,9 @@ public final class StandbyStatuses {
       return Optional.of(
           "was lost with its region. Run `homeward bucket standby remove %s --accept-data-loss`."
               .formatted(status.bucket()));
+    }
+    if (snapshot.getActiveNodes(status.standby(), Role.ROLE_GATEWAY).isEmpty()) {
+      return Optional.of("copies no bytes, because its region has no gateway. Add one.");
     }
     return switch (StandbyState.valueOf(status.state())) {
       case UNREACHABLE -> Optional.of("does not answer.");

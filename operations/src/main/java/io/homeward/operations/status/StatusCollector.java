@@ -65,20 +65,16 @@ public final class StatusCollector {
     }
     List<NodeStatus> nodes = snapshot.getNodes().stream().map(this::describeNode).toList();
     List<GroupStatus> groups = reports.describeGroups();
-    Optional<Long> unavailableCount =
-        replication
-            .totals()
-            .filter(totals -> !totals.isSampled() || countUnavailableExtents(totals) > 0)
-            .map(StatusCollector::countUnavailableExtents);
-    Optional<Long> lostCount = replication.totals().map(Totals::lostExtentCount);
+    Totals known = replication.knownTotals();
+    boolean isComplete = replication.isComplete();
     return new ClusterStatus(
         snapshot.getMap().getClusterId(),
         snapshot.featureVersion(),
         snapshot.getVersion(),
         regions,
-        replication.totals().map(Totals::underReplicatedExtentCount).orElse(null),
-        unavailableCount.orElse(null),
-        lostCount.orElse(null),
+        findCount(known.underReplicatedExtentCount(), isComplete),
+        findCount(countUnavailableExtents(known), isComplete && !known.isSampled()),
+        findCount(known.lostExtentCount(), isComplete),
         nodes,
         groups,
         links,
@@ -91,7 +87,7 @@ public final class StatusCollector {
                     nodes,
                     groups,
                     links,
-                    replication.totals(),
+                    Optional.of(known),
                     snapshot.isAccessEnforced()),
                 Warnings.listLostBucketWarnings(snapshot),
                 Warnings.listMapSpreadWarnings(snapshot),
@@ -116,6 +112,11 @@ public final class StatusCollector {
                     .toList())
             .flatMap(List::stream)
             .toList());
+  }
+
+  /** An incomplete count still raises an alert, but never proves that there is no fault. */
+  private static @Nullable Long findCount(long count, boolean isComplete) {
+    return isComplete || count > 0 ? count : null;
   }
 
   private static long countUnavailableExtents(Totals totals) {

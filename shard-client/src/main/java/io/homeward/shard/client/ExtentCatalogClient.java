@@ -25,8 +25,10 @@ import io.homeward.protocol.storage.Fragment;
 import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.shard.api.ExtentIds;
+import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.api.ExtentTails;
 import io.homeward.shard.api.SessionIds;
+import io.homeward.storage.Placements;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -39,6 +41,8 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sessions and extent rows, as gateways and shards use them. It belongs to its router's scheduler.
@@ -174,6 +178,28 @@ public final class ExtentCatalogClient {
     return locatePerShard(
         extentIds,
         (shardId, ids) -> router.locateForRead(shardId, ids).exceptionally(_ -> List.of()));
+  }
+
+  /** Returns false without a location, and if only removed nodes had the fragment's bytes. */
+  public boolean mayHoldBytes(@Nullable ExtentLocation location, Fragment fragment) {
+    if (location == null) {
+      return false;
+    }
+    ClusterSnapshot snapshot = clusterView.getSnapshot();
+    long endOffset = Placements.getFragmentEnd(fragment);
+    return Stream.of(location, Placements.preferHomePrefix(location, endOffset))
+        .map(ExtentLocation::getPlacement)
+        .filter(
+            placement ->
+                placement.getPacking().getRangesCount() == 0
+                    || endOffset
+                        <= Placements.getEndOffset(
+                            placement.getPacking().getRangesList().getLast()))
+        .anyMatch(
+            placement ->
+                ExtentRows.countSpareReplicas(
+                        placement, replica -> !snapshot.isRemoved(replica.getNodeId()))
+                    >= 0);
   }
 
   /** Returns what is lost of {@code extentIds}: everything of an extent without a row. */

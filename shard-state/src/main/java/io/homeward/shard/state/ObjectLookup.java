@@ -14,11 +14,8 @@ import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.SegmentRow;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.protocol.storage.Fragment;
-import io.homeward.shard.api.ExtentTails;
 import io.homeward.shard.api.IndexException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 
 /** Reads one version of an object, and maps a selection of its bytes to fragments. */
@@ -77,13 +74,9 @@ final class ObjectLookup {
   }
 
   static FoundKeys findKeys(KeyValueReader store, FindKeysRequest request) {
-    Map<Long, Long> offsets = new HashMap<>();
-    request
-        .getExtentIdsList()
-        .forEach(id -> offsets.put(id, request.getStartOffsetsOrDefault(id, 0)));
-    var tails = new ExtentTails(offsets);
+    KeyFilter filter = KeyFilter.create(request);
     if (request.getScansUploads()) {
-      return UploadTable.findUploads(store, tails, request.getCursor(), ROWS_PER_KEY_SCAN);
+      return UploadTable.findUploads(store, filter, request.getCursor(), ROWS_PER_KEY_SCAN);
     }
     var found = FoundKeys.newBuilder();
     ByteString nextCursor =
@@ -92,7 +85,7 @@ final class ObjectLookup {
             request.getCursor(),
             ROWS_PER_KEY_SCAN,
             version -> {
-              if (version.fragments().stream().anyMatch(tails::overlaps)) {
+              if (filter.matches(version.fragments(), version.masterKeyIds())) {
                 found.addKeys(version.key());
               }
               return 1;

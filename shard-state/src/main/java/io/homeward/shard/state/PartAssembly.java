@@ -47,6 +47,14 @@ final class PartAssembly {
             "Part %d was not uploaded, or has another ETag or checksum"
                 .formatted(named.getPartNumber()));
       }
+      long masterKeyId = row.getSecret().getMasterKeyId();
+      if (completion.hasLoadedMasterKeys()
+          && KeyFilter.isMasterKeyMissing(masterKeyId, completion.getLoadedMasterKeys())) {
+        throw new IndexException(
+            IndexStatus.INDEX_STATUS_INVALID_PART,
+            "Part %d needs the master key with id=%016x, which this gateway lacks"
+                .formatted(named.getPartNumber(), masterKeyId));
+      }
       selected.add(row);
     }
     for (SegmentRow row : selected.subList(0, selected.size() - 1)) {

@@ -4,18 +4,27 @@ import com.google.protobuf.ByteString;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.index.FoundKey;
 import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.SegmentRow;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.storage.Fragment;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 
 /**
  * A current or noncurrent version with its fragments, as a scan of a whole shard finds it.
  *
+ * @param masterKeyIds of its own secret and its parts' secrets, with 0 for none
  * @param lacksParts the rows of its last parts have not arrived from another home
  */
 public record StoredVersion(
-    FoundKey key, long number, List<Fragment> fragments, boolean lacksParts) {
+    FoundKey key,
+    long number,
+    List<Fragment> fragments,
+    Set<Long> masterKeyIds,
+    boolean lacksParts) {
   /** In ascending order, so that one cursor covers both. */
   private static final byte[] TABLES = {RowKeys.OBJECT, RowKeys.VERSION};
 
@@ -59,10 +68,18 @@ public record StoredVersion(
     if (info.getHasVersionId() || !isCurrent) {
       key.getVersionIdBuilder().setNumber(info.getHasVersionId() ? info.getVersion() : 0);
     }
+    List<Fragment> fragments = new ArrayList<>(row.getFragmentsList());
+    Set<Long> masterKeyIds = new HashSet<>(Set.of(row.getSecret().getMasterKeyId()));
+    for (int index = 0; index < row.getSegmentCount(); index++) {
+      SegmentRow segment = ObjectTable.getSegment(store, row, index);
+      fragments.addAll(segment.getFragmentsList());
+      masterKeyIds.add(segment.getSecret().getMasterKeyId());
+    }
     return new StoredVersion(
         key.build(),
         info.getVersion(),
-        ObjectTable.readAllFragments(store, row),
+        fragments,
+        masterKeyIds,
         VersionCopies.lacksParts(store, row));
   }
 }

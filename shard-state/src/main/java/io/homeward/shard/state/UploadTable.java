@@ -20,13 +20,13 @@ import io.homeward.protocol.object.PartPage;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.storage.Fragment;
-import io.homeward.shard.api.ExtentTails;
 import io.homeward.shard.api.IndexException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Multipart uploads and their parts. A method that refuses has changed nothing. */
@@ -200,17 +200,17 @@ public final class UploadTable {
   }
 
   /**
-   * Scans up to {@code maxRowCount} parts, and returns each upload with bytes in {@code tails}
+   * Scans up to {@code maxRowCount} parts, and returns each upload that matches {@code filter}
    * once.
    */
   static FoundKeys findUploads(
-      KeyValueReader store, ExtentTails tails, ByteString startCursor, int maxRowCount) {
+      KeyValueReader store, KeyFilter filter, ByteString startCursor, int maxRowCount) {
     var found = FoundKeys.newBuilder();
     try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.PART))) {
       cursor.seek(startCursor.toByteArray());
       for (int rowCount = 0; cursor.isValid() && rowCount < maxRowCount; rowCount++) {
         SegmentRow part = Rows.parseRow(SegmentRow.parser(), cursor.getValue());
-        if (part.getFragmentsList().stream().noneMatch(tails::overlaps)) {
+        if (!filter.matches(part.getFragmentsList(), Set.of(part.getSecret().getMasterKeyId()))) {
           cursor.next();
           continue;
         }

@@ -13,6 +13,7 @@ import io.homeward.shard.api.ExtentTails;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,7 +54,9 @@ class UploadScanTest {
     List<String> keys = new ArrayList<>();
     ByteString cursor = ByteString.EMPTY;
     do {
-      FoundKeys page = UploadTable.findUploads(batch, tails, cursor, maxRowCount);
+      FoundKeys page =
+          UploadTable.findUploads(
+              batch, new KeyFilter(tails, Optional.empty()), cursor, maxRowCount);
       page.getKeysList().forEach(key -> keys.add(key.getKey()));
       cursor = page.getNextCursor();
     } while (!cursor.isEmpty());

@@ -1,0 +1,106 @@
+package io.homeward.operations;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.Standbys;
+import io.homeward.operations.status.NodeReports;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.encryption.MasterKeyIds;
+import io.homeward.protocol.index.FindKeysRequest;
+import io.homeward.protocol.operations.MasterKeyState;
+import io.homeward.relocation.FsckReport;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The part of {@code fsck} that finds the rows whose master key no gateway has. Its calls block.
+ */
+record MasterKeyCheck(OperationsContext context) {
+  /**
+   * Returns the keys of all gateways that answer. It is empty if none does, or before version 5.
+   */
+  Optional<MasterKeyIds> findLoadedKeys() {
+    if (context.getSnapshot().featureVersion() < FeatureVersion.V5) {
+      return Optional.empty();
+    }
+    List<MasterKeyState> states =
+        List.copyOf(NodeReports.collect(context).collectMasterKeys().values());
+    return states.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            MasterKeyIds.newBuilder()
+                .addAllIds(
+                    states.stream()
+                        .flatMap(state -> state.getLoadedIdsList().stream())
+                        .distinct()
+                        .map(HexFormat::fromHexDigitsToLong)
+                        .toList())
+                .build());
+  }
+
+  /** Scans the versions and parts of all buckets and standbys. */
+  FsckReport addFindings(FsckReport report) {
+    Optional<MasterKeyIds> loadedKeys = findLoadedKeys();
+    if (loadedKeys.isEmpty()) {
+      return report;
+    }
+    Multiset<Long> bucketIds = HashMultiset.create();
+    Map<String, CompletableFuture<Void>> scansByName = new TreeMap<>();
+    for (Shard shard : context.getSnapshot().getShards()) {
+      String name = "shard " + shard.getId();
+      var request = FindKeysRequest.newBuilder().setLoadedMasterKeys(loadedKeys.get());
+      if (!report.unreachable().contains(name)) {
+        scansByName.put(name, context.startCall(() -> scanShard(shard, request, bucketIds)));
+      }
+    }
+    List<String> unchecked =
+        List.copyOf(
+            Maps.filterValues(
+                    scansByName, scan -> scan.handle((_, failure) -> failure != null).join())
+                .keySet());
+    List<Bucket> copies =
+        Standbys.streamAllCopies(context.getSnapshot())
+            .filter(copy -> bucketIds.contains(copy.getId()))
+            .toList();
+    return report.withUnreadableObjects(
+        copies.stream().mapToLong(copy -> bucketIds.count(copy.getId())).sum(),
+        unchecked,
+        copies.stream().map(copy -> describeCopy(copy, bucketIds.count(copy.getId()))).toList());
+  }
+
+  /** Scans the versions, and then the parts of uploads. */
+  private CompletableFuture<Void> scanShard(
+      Shard shard, FindKeysRequest.Builder request, Multiset<Long> bucketIds) {
+    return context
+        .router()
+        .findKeys(shard.getId(), request.build())
+        .thenCompose(
+            found -> {
+              found.getKeysList().forEach(key -> bucketIds.add(key.getBucketId()));
+              request.setCursor(found.getNextCursor());
+              if (!found.getNextCursor().isEmpty()) {
+                return scanShard(shard, request, bucketIds);
+              }
+              return request.getScansUploads()
+                  ? completedFuture(null)
+                  : scanShard(shard, request.setScansUploads(true), bucketIds);
+            });
+  }
+
+  private static String describeCopy(Bucket copy, int count) {
+    return copy.getSettings().getIsStandby()
+        ? "unreadable: %d versions in the standby of %s need a master key that no gateway has; restore the key, or remove the standby and add it again"
+            .formatted(count, copy.getName())
+        : "unreadable: %d versions or uploads of %s need a master key that no gateway has; restore the key. `homeward lost-keys` lists them"
+            .formatted(count, copy.getName());
+  }
+}
