@@ -14,6 +14,7 @@ import io.homeward.protocol.extents.ListExtents;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.rpc.RpcClient;
 import io.homeward.shard.api.ExtentRows;
+import io.homeward.shard.client.ExtentLengths;
 import io.homeward.shard.client.ExtentPages;
 import io.homeward.shard.client.ShardRouter;
 import io.homeward.storage.ReplicaInspection;

@@ -15,7 +15,6 @@ import io.homeward.shard.client.ShardRouter;
 import io.homeward.shard.client.standby.AwaitedQueue;
 import io.homeward.storage.StorageClient;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -74,16 +73,13 @@ final class LostHomeCleanup {
 
   /** Asks the map's leader, because a resume of the map may have abandoned this node's copy. */
   private CompletableFuture<Void> runPass() {
-    Set<Long> extentIds = new HashSet<>();
     return Futures.completeOn(scheduler, view.refresh())
         .thenCompose(
             snapshot ->
-                Futures.collectAll(
-                        AwaitedQueue.listLostShardQueues(snapshot).stream()
-                            .map(queue -> collectAwaitedIds(snapshot, queue, 0, extentIds))
-                            .toList())
+                AwaitedQueue.collectExtentIds(
+                        router, AwaitedQueue.listLostShardQueues(snapshot), snapshot::isShardLost)
                     .thenCompose(
-                        _ -> {
+                        extentIds -> {
                           awaitedExtentIds = extentIds;
                           return Futures.collectAll(
                               listObsoleteShardIds(snapshot).stream()
@@ -96,26 +92,9 @@ final class LostHomeCleanup {
                         }))
         .thenCompose(
             _ ->
-                extentIds.isEmpty()
+                awaitedExtentIds.isEmpty()
                     ? completedFuture(null)
                     : Futures.sleep(scheduler, RESCAN_INTERVAL));
-  }
-
-  private CompletableFuture<Void> collectAwaitedIds(
-      ClusterSnapshot snapshot, AwaitedQueue queue, long afterNumber, Set<Long> extentIds) {
-    return queue
-        .readRows(router, afterNumber)
-        .thenCompose(
-            page -> {
-              page.getRowsList().stream()
-                  .filter(row -> snapshot.isShardLost(AwaitedQueue.getSourceShardId(row)))
-                  .flatMap(row -> row.getFragmentsList().stream())
-                  .forEach(fragment -> extentIds.add(fragment.getExtentId()));
-              return page.getHasMore()
-                  ? collectAwaitedIds(
-                      snapshot, queue, page.getRowsList().getLast().getNumber(), extentIds)
-                  : completedFuture(null);
-            });
   }
 
   /** Deletes the unawaited ones among {@code keys}, and among their shard's later keys. */

@@ -12,6 +12,7 @@ import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.shard.api.ExtentRows;
+import io.homeward.shard.client.ExtentLengths;
 import io.homeward.shard.client.ShardRouter;
 import io.homeward.storage.Placements;
 import io.homeward.storage.StorageClient;

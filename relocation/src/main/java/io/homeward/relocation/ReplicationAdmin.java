@@ -19,6 +19,7 @@ import io.homeward.rpc.RpcClient;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.api.ExtentTails;
 import io.homeward.shard.client.ExtentPages;
+import io.homeward.shard.client.RemovalRisk;
 import io.homeward.shard.client.ShardRouter;
 import io.homeward.shard.client.standby.AwaitedCopies;
 import io.homeward.shard.client.standby.AwaitedQueue;
@@ -31,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The extent side of the operator's commands, which any node can run. Call it on the scheduler of
@@ -159,24 +161,28 @@ public final class ReplicationAdmin {
   }
 
   /**
-   * Returns some of the rows that await bytes of a lost home from {@code nodeIds}, at least one for
-   * each such bucket. No catalog moves those replicas. It fails if a shard is unreachable.
+   * Returns some of the rows that await bytes of a lost or restored home from {@code nodeIds}, at
+   * least one for each such bucket. No catalog moves those replicas. It fails if a shard is
+   * unreachable.
    */
   public CompletableFuture<List<AwaitedCopies>> findRowsAwaitingNodes(Set<Integer> nodeIds) {
     ClusterSnapshot snapshot = view.getSnapshot();
-    List<AwaitedQueue> queues = AwaitedQueue.listLostShardQueues(snapshot);
-    if (queues.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
-    }
+    List<AwaitedQueue> lostShardQueues = AwaitedQueue.listLostShardQueues(snapshot);
+    List<Node> nodes =
+        lostShardQueues.isEmpty() ? List.of() : nodeIds.stream().map(snapshot::getNode).toList();
     return new LostShardReplicas(rpc)
-        .findPossibleHolders(snapshot, nodeIds.stream().map(snapshot::getNode).toList())
+        .findPossibleHolders(snapshot, nodes)
         .thenCompose(
             holders ->
                 createAwaitedScan(snapshot)
                     .findFirstRows(
-                        holders.isEmpty() ? List.of() : queues,
-                        row -> snapshot.isShardLost(AwaitedQueue.getSourceShardId(row)),
-                        row -> row.mayUseNodes(nodeIds)));
+                        Stream.concat(
+                                holders.isEmpty() ? Stream.empty() : lostShardQueues.stream(),
+                                AwaitedQueue.listAbandonmentQueues(snapshot).stream())
+                            .distinct()
+                            .toList(),
+                        _ -> true,
+                        row -> row.mayAwaitNodes(nodeIds)));
   }
 
   private AwaitedScan createAwaitedScan(ClusterSnapshot snapshot) {

@@ -269,6 +269,43 @@ class AwaitedBytesSimulationTest {
     await(operator.readObject("usw", "nearby"));
   }
 
+  @Test
+  void findsNoProofWhileTheRegionWithACopysBytesIsSilent() {
+    destroyRegion("usw");
+
+    assertThat(findGaps(operator.getPrimary()).lostKeys()).containsExactly("nearby");
+    assertThat(findGaps(Standbys.getStandby(operator.getPrimary())).hasOnlyAwaited()).isTrue();
+  }
+
+  @Test
+  void keepsAwaitedReplicasWhoseExtentTheFormerHomeHasLost() {
+    Map<Integer, Integer> commitCounts = operator.countCommits("sin");
+    // A new session registers the extent after those commits.
+    SimulatedNode gateway = cluster.listNodes("usw").getFirst();
+    gateway.crash();
+    gateway.start(SimulatedNode.DiskState.CURRENT);
+    cluster.timeline.runFor(Duration.ofSeconds(10));
+    await(operator.putObject("usw", "later"));
+    cluster.timeline.runFor(Duration.ofSeconds(2));
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    long standbyId = operator.getPrimary().getSettings().getStandby().getId();
+    cluster.waitUntil(
+        "the failover",
+        () -> {
+          operator.getProcess("fra").failover().forceFailover(TestMaps.BUCKET_NAME, standbyId);
+          return operator.getPrimary().getId() == standbyId;
+        });
+
+    operator.resumeHome("sin", SimulatedNode.DiskState.CURRENT, commitCounts);
+    cluster.dropRules.removeLast();
+    cluster.timeline.runFor(Duration.ofSeconds(40));
+
+    assertThat(assessRows()).containsEntry("later", Availability.READABLE);
+    assertThat(listKeys(getAdmin().findRowsAwaitingNodes(listNodeIds("usw")))).contains("later");
+    cluster.dropRules.clear();
+    cluster.waitUntil("the copy", () -> !assessRows().containsKey("later"));
+  }
+
   private ReplicationAdmin getAdmin() {
     return operator.getProcess("fra").admin();
   }

@@ -69,7 +69,7 @@ record NodeDrain(
   /** Returns a sentence to append to the progress message, or an empty string. */
   String describeObstacle() {
     if (!awaitingBucketNames.isEmpty()) {
-      return " The buckets=%s have yet to copy bytes of a removed home from there; `homeward lost-keys` lists those that cannot be read."
+      return " The buckets=%s have yet to copy bytes of a former home from there; `homeward lost-keys` lists those that cannot be read."
           .formatted(awaitingBucketNames);
     }
     return extentReplicaCount > 0 && unreadableExtentCount > 0

@@ -2,6 +2,7 @@ package io.homeward.relocation.inventory;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Sets;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.common.Futures;
@@ -168,12 +169,14 @@ public final class InventoryReconciler {
     long startNanos = scheduler.getNanoTime();
     schedule.isRunning = true;
     schedule.referenceCount = 0;
+    var awaited = new AwaitedReplicas(router, catalog, view.getSnapshot(), shardId);
     new ReplicaComparison(storage, router, nodeId, shardId, /* verifiesBlocks= */ false)
         .run(
             findings -> {
               schedule.referenceCount += findings.referenceCount();
               findings.pendingPlacements().forEach(pendingPlacements::refreshRecord);
               return listNeededKeys(findings.unresolvedKeys())
+                  .thenCombine(awaited.selectKeys(findings.unresolvedKeys()), Sets::union)
                   .thenCompose(neededKeys -> applyFindings(findings, neededKeys));
             })
         .whenComplete(

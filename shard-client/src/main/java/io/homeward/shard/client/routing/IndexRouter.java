@@ -72,6 +72,10 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
     return clusterView;
   }
 
+  public ClusterHealth getHealth() {
+    return health;
+  }
+
   /** Returns the operations of the map's leader. Any thread may call them. */
   public ShardControl getShardControl() {
     return new RoutedShardControl(this);

@@ -41,7 +41,7 @@ record LocationQuery(
     Scheduler scheduler = search.rpc().getScheduler();
     long silenceNanos = route.getClock().getSilenceNanos(scheduler.getNanoTime());
     if (silenceNanos <= Deadlines.MAX_START_WAIT.toNanos()) {
-      CompletableFuture<List<ExtentLocation>> result = askLeader.get().copy();
+      CompletableFuture<List<ExtentLocation>> result = askLeaderAndSearch();
       Cancellable timer =
           scheduler.schedule(
               LEADER_DELAY,
@@ -69,7 +69,17 @@ record LocationQuery(
             found ->
                 isComplete(found) || !mayLeaderAnswer
                     ? requireAny(found)
-                    : askLeader.get().exceptionallyCompose(_ -> requireAny(found)));
+                    : askLeaderAndSearch().exceptionallyCompose(_ -> requireAny(found)));
+  }
+
+  /** A shard that has lost commits lacks extents that another home may still await. */
+  private CompletableFuture<List<ExtentLocation>> askLeaderAndSearch() {
+    return askInTurn(
+        askLeader,
+        () ->
+            Standbys.isSourceRegion(search.snapshot(), route.getHomeRegion())
+                ? askStorageNodes()
+                : completedFuture(List.of()));
   }
 
   private CompletableFuture<List<ExtentLocation>> askInTurn(

@@ -16,13 +16,19 @@ public record AwaitedCopies(AwaitedQueue queue, AwaitedRow row, List<FragmentCop
     return Collections.max(fragments.stream().map(FragmentCopies::availability).toList());
   }
 
-  /** Returns whether it is not lost, and may have a replica on one of {@code nodeIds}. */
-  public boolean mayUseNodes(Set<Integer> nodeIds) {
+  /**
+   * Returns whether it is not lost, and may have an uncataloged replica on one of {@code nodeIds}.
+   */
+  public boolean mayAwaitNodes(Set<Integer> nodeIds) {
     return getAvailability() != Availability.LOST
-        && fragments.stream().anyMatch(copies -> copies.mayUseNodes(nodeIds));
+        && fragments.stream()
+            .anyMatch(copies -> copies.isUncataloged() && copies.mayUseNodes(nodeIds));
   }
 
-  /** Like {@link #mayUseNodes}, unless the other nodes have confirmed those bytes. */
+  /**
+   * Returns whether it is not lost, and may have bytes on {@code nodeIds} that no other node
+   * confirms.
+   */
   public boolean dependsOnNodes(Set<Integer> nodeIds) {
     return getAvailability() != Availability.LOST
         && fragments.stream()

@@ -1,17 +1,23 @@
 package io.homeward.shard.client.standby;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.Standbys;
+import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.AwaitedPage;
 import io.homeward.protocol.index.AwaitedPageRequest;
 import io.homeward.protocol.index.AwaitedRow;
+import io.homeward.protocol.storage.Fragment;
 import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.client.ShardRouter;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -57,6 +63,37 @@ public record AwaitedQueue(Bucket primary, Bucket copy, int shardId) {
             .toList();
   }
 
+  /** Returns the queues of the buckets whose other copy is in {@code region}. */
+  public static List<AwaitedQueue> listQueuesFrom(ClusterSnapshot snapshot, String region) {
+    return listQueues(snapshot)
+        .filter(queue -> !queue.copy().getHomeRegion().equals(region))
+        .filter(
+            queue ->
+                Standbys.streamCopies(queue.primary())
+                    .anyMatch(each -> each.getHomeRegion().equals(region)))
+        .toList();
+  }
+
+  /**
+   * Returns the queues of the buckets with a frozen former primary, which may have lost commits.
+   */
+  public static List<AwaitedQueue> listAbandonmentQueues(ClusterSnapshot snapshot) {
+    return listQueues(snapshot)
+        .filter(queue -> queue.primary().getSettings().getStandby().hasAbandonment())
+        .toList();
+  }
+
+  /** Returns the extents that the rows of {@code queues} await from the matching shards. */
+  public static CompletableFuture<Set<Long>> collectExtentIds(
+      ShardRouter router, List<AwaitedQueue> queues, IntPredicate isSourceShard) {
+    Set<Long> extentIds = new HashSet<>();
+    return Futures.collectAll(
+            queues.stream()
+                .map(queue -> queue.addExtentIds(router, 0, isSourceShard, extentIds))
+                .toList())
+        .thenApply(_ -> extentIds);
+  }
+
   /** Returns the shard of the row's extents. A put or part has them in one home. */
   public static int getSourceShardId(AwaitedRow row) {
     return ExtentIds.getShardId(row.getFragments(0).getExtentId());
@@ -82,6 +119,23 @@ public record AwaitedQueue(Bucket primary, Bucket copy, int shardId) {
             .setMaxRowCount(PAGE_ROW_COUNT)
             .setDescribesVersions(true)
             .build());
+  }
+
+  private CompletableFuture<Void> addExtentIds(
+      ShardRouter router, long afterNumber, IntPredicate isSourceShard, Set<Long> extentIds) {
+    return readRows(router, afterNumber)
+        .thenCompose(
+            page -> {
+              page.getRowsList().stream()
+                  .flatMap(row -> row.getFragmentsList().stream())
+                  .map(Fragment::getExtentId)
+                  .filter(extentId -> isSourceShard.test(ExtentIds.getShardId(extentId)))
+                  .forEach(extentIds::add);
+              return page.getHasMore()
+                  ? addExtentIds(
+                      router, page.getRowsList().getLast().getNumber(), isSourceShard, extentIds)
+                  : completedFuture(null);
+            });
   }
 
   private boolean isPrimary() {

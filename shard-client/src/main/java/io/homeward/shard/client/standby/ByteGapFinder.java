@@ -3,6 +3,7 @@ package io.homeward.shard.client.standby;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
@@ -13,9 +14,15 @@ import io.homeward.protocol.extents.GetStatistics;
 import io.homeward.protocol.extents.ListExtents;
 import io.homeward.protocol.index.AwaitedPageRequest;
 import io.homeward.protocol.index.FindKeysRequest;
+import io.homeward.protocol.storage.InspectReplicasRequest;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.TrafficClass;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.client.ExtentPages;
+import io.homeward.shard.client.RemovalRisk;
 import io.homeward.shard.client.routing.IndexRouter;
+import io.homeward.storage.StorageMethods;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,11 +35,13 @@ import java.util.stream.Stream;
 
 /**
  * Determines whether one copy of a bucket has all its bytes in its own home, so that the other copy
- * is not needed. It scans the home's rows only while that has lost extents. Call it on the router's
- * scheduler.
+ * is not needed. It scans the home's rows only while that has lost extents, or extents on silent
+ * nodes. Call it on the router's scheduler.
  */
 public record ByteGapFinder(IndexRouter router) {
   private static final int MAX_KEY_COUNT = 10;
+  private static final CallOptions PROBE_OPTIONS =
+      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(1));
 
   /** Never fails. {@code copy} is a bucket, or the result of {@link Standbys#getStandby}. */
   public CompletableFuture<ByteGaps> findGaps(Bucket copy) {
@@ -46,6 +55,7 @@ public record ByteGapFinder(IndexRouter router) {
     Map<Long, Long> lostOffsets = new TreeMap<>();
     Set<String> lostKeys = new TreeSet<>();
     // In this order, no byte moves unseen from one figure to an earlier one.
+    Set<Integer> holderIds = new TreeSet<>();
     return callEach(
             shards,
             obstacles,
@@ -53,8 +63,16 @@ public record ByteGapFinder(IndexRouter router) {
                 router
                     .readAwaitedPage(shardId, copy.getId(), AwaitedPageRequest.getDefaultInstance())
                     .thenAccept(page -> awaitedByteCount.addAndGet(page.getTotals().getByteCount()))
-                    .thenCompose(_ -> addObstacles(snapshot, shardId, obstacles))
+                    .thenCompose(_ -> readStatistics(snapshot, shardId, obstacles, holderIds))
                     .thenCompose(_ -> addLostOffsets(shardId, lostOffsets)))
+        .thenCompose(_ -> findSilentNodeIds(snapshot, holderIds))
+        .thenCompose(
+            silentNodeIds ->
+                callEach(
+                    silentNodeIds.isEmpty() ? List.of() : shards,
+                    obstacles,
+                    shardId ->
+                        addUnconfirmedOffsets(snapshot, shardId, silentNodeIds, lostOffsets)))
         .thenCompose(
             _ ->
                 callEach(
@@ -89,14 +107,15 @@ public record ByteGapFinder(IndexRouter router) {
             .toList());
   }
 
-  private CompletableFuture<Void> addObstacles(
-      ClusterSnapshot snapshot, int shardId, Set<String> obstacles) {
+  private CompletableFuture<Void> readStatistics(
+      ClusterSnapshot snapshot, int shardId, Set<String> obstacles, Set<Integer> holderIds) {
     var request = CatalogRequest.newBuilder().setGetStatistics(GetStatistics.getDefaultInstance());
     return router
         .callCatalog(shardId, request.build())
         .thenApply(CatalogResponse::getStatistics)
         .thenAccept(
             statistics -> {
+              holderIds.addAll(statistics.getNodesMap().keySet());
               if (statistics.getUnavailableExtentCount() > 0) {
                 obstacles.add("extents of its home cannot be read until down nodes return");
               }
@@ -110,6 +129,43 @@ public record ByteGapFinder(IndexRouter router) {
                   .map("its home has yet to record what was lost with region=%s"::formatted)
                   .forEach(obstacles::add);
             });
+  }
+
+  /**
+   * The statistics cover the nodes that are known to be down or removed. Nothing reports those of a
+   * region that is silent as a whole.
+   */
+  private CompletableFuture<Set<Integer>> findSilentNodeIds(
+      ClusterSnapshot snapshot, Set<Integer> nodeIds) {
+    Set<Integer> silentIds =
+        new TreeSet<>(
+            Sets.filter(nodeIds, id -> !snapshot.isRemoved(id) && !router.getHealth().isDown(id)));
+    return Futures.collectAll(
+            List.copyOf(silentIds).stream()
+                .map(
+                    nodeId ->
+                        router
+                            .getRpcClient()
+                            .call(
+                                nodeId,
+                                StorageMethods.INSPECT,
+                                InspectReplicasRequest.getDefaultInstance(),
+                                PROBE_OPTIONS)
+                            .thenRun(() -> silentIds.remove(nodeId)))
+                .toList())
+        .handle((_, _) -> silentIds);
+  }
+
+  private CompletableFuture<Void> addUnconfirmedOffsets(
+      ClusterSnapshot snapshot, int shardId, Set<Integer> silentNodeIds, Map<Long, Long> offsets) {
+    return new RemovalRisk(
+            snapshot, router.getHealth(), router.getRpcClient(), router, silentNodeIds)
+        .findBytes(snapshot.findShard(shardId).stream().toList())
+        .thenAccept(
+            tails ->
+                tails
+                    .startOffsetsByExtentId()
+                    .forEach((extentId, offset) -> offsets.merge(extentId, offset, Math::min)));
   }
 
   private CompletableFuture<Void> addLostOffsets(int shardId, Map<Long, Long> lostOffsets) {

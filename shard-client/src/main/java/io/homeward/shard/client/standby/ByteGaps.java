@@ -8,7 +8,8 @@ import java.util.List;
  * What keeps one copy of a bucket from having all its bytes in its own home.
  *
  * @param awaitedByteCount the bytes that it has yet to copy from another home
- * @param lostKeys the first keys with bytes in lost or unreadable extents of its home
+ * @param lostKeys the first keys with bytes in extents of its home that are lost, unreadable or
+ *     only on silent nodes
  * @param obstacles why the other two figures may be too low
  */
 public record ByteGaps(long awaitedByteCount, List<String> lostKeys, List<String> obstacles) {
@@ -29,7 +30,8 @@ public record ByteGaps(long awaitedByteCount, List<String> lostKeys, List<String
       clauses.add("it awaits " + Units.formatSize(awaitedByteCount));
     }
     if (!lostKeys.isEmpty()) {
-      clauses.add("it has lost the bytes of keys=" + lostKeys);
+      clauses.add(
+          "it has lost the bytes of keys=%s, or their nodes do not answer".formatted(lostKeys));
     }
     clauses.addAll(obstacles);
     return String.join("; ", clauses);

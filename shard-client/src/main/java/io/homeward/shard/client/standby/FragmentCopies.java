@@ -15,13 +15,15 @@ import java.util.Set;
  * @param confirmedPlacements the placements that cover the fragment, each with only the replicas
  *     that their nodes have just confirmed
  * @param possibleNodeIds the nodes that hold a replica, or cannot be shown to hold none
+ * @param isUncataloged no shard has a row for the extent, and so none moves its replicas
  */
 public record FragmentCopies(
     Fragment fragment,
     Availability availability,
     Optional<ExtentLocation> location,
     List<Placement> confirmedPlacements,
-    Set<Integer> possibleNodeIds) {
+    Set<Integer> possibleNodeIds,
+    boolean isUncataloged) {
 
   /** From the best to the worst. */
   public enum Availability {
@@ -47,6 +49,12 @@ public record FragmentCopies(
   }
 
   static FragmentCopies createLost(Fragment fragment) {
-    return new FragmentCopies(fragment, Availability.LOST, Optional.empty(), List.of(), Set.of());
+    return new FragmentCopies(
+        fragment,
+        Availability.LOST,
+        Optional.empty(),
+        List.of(),
+        Set.of(),
+        /* isUncataloged= */ false);
   }
 }

@@ -2,6 +2,7 @@ package io.homeward.shard.client.standby;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.homeward.cluster.view.ClusterHealth;
@@ -46,6 +47,13 @@ import java.util.stream.Stream;
 public final class FragmentLocator {
   private static final Duration INSPECTION_TIMEOUT = Duration.ofSeconds(2);
 
+  /** Who has named the locations. */
+  private enum Source {
+    CATALOG,
+    SILENT_SHARD,
+    STORAGE_NODES
+  }
+
   /**
    * What is known of one shard's extents before the inspection.
    *
@@ -54,12 +62,13 @@ public final class FragmentLocator {
    * @param otherNodeIds may hold replicas that {@code locations} omits
    */
   private record Lookup(
+      Source source,
       List<ExtentLocation> locations,
       Set<Fragment> deadFragments,
       ExtentTails lostBytes,
       Set<Integer> otherNodeIds) {
-    Lookup(List<ExtentLocation> locations, Set<Integer> otherNodeIds) {
-      this(locations, Set.of(), ExtentTails.NONE, otherNodeIds);
+    Lookup(Source source, List<ExtentLocation> locations, Set<Integer> otherNodeIds) {
+      this(source, locations, Set.of(), ExtentTails.NONE, otherNodeIds);
     }
   }
 
@@ -91,22 +100,48 @@ public final class FragmentLocator {
                     Collectors.toList()));
     return Futures.collectAll(
             fragmentsByShardId.entrySet().stream()
-                .map(
-                    group ->
-                        lookUpExtents(group.getKey(), group.getValue())
-                            .thenCompose(
-                                lookup ->
-                                    inspectCopies(lookup, group.getValue(), copiesByFragment)))
+                .map(group -> locateInShard(group.getKey(), group.getValue(), copiesByFragment))
                 .toList())
         .thenApply(_ -> copiesByFragment);
   }
 
+  /** A shard that has lost commits lacks extents whose replicas still exist. */
+  private CompletableFuture<Void> locateInShard(
+      int shardId, List<Fragment> fragments, Map<Fragment, FragmentCopies> copiesByFragment) {
+    return lookUpExtents(shardId, fragments)
+        .thenCompose(
+            lookup -> {
+              Set<Long> knownIds =
+                  Set.copyOf(Lists.transform(lookup.locations(), ExtentLocation::getExtentId));
+              List<Fragment> unknown =
+                  fragments.stream()
+                      .filter(each -> !knownIds.contains(each.getExtentId()))
+                      .toList();
+              CompletableFuture<Void> inspected =
+                  inspectCopies(lookup, fragments, copiesByFragment);
+              return lookup.source() != Source.CATALOG || unknown.isEmpty()
+                  ? inspected
+                  : inspected
+                      .thenCompose(_ -> askStorageNodes(listExtentIds(unknown)))
+                      .thenCompose(found -> inspectCopies(found, unknown, copiesByFragment));
+            });
+  }
+
+  private static List<Long> listExtentIds(List<Fragment> fragments) {
+    return fragments.stream().map(Fragment::getExtentId).distinct().toList();
+  }
+
+  private CompletableFuture<Lookup> askStorageNodes(List<Long> extentIds) {
+    return new PendingExtentSearch(rpc, snapshot, health)
+        .locateExtents(extentIds)
+        .thenApply(
+            found -> new Lookup(Source.STORAGE_NODES, found.locations(), found.silentNodeIds()));
+  }
+
   private CompletableFuture<Lookup> lookUpExtents(int shardId, List<Fragment> fragments) {
-    List<Long> extentIds = fragments.stream().map(Fragment::getExtentId).distinct().toList();
+    List<Long> extentIds = listExtentIds(fragments);
     if (snapshot.isShardLost(shardId)) {
-      return new PendingExtentSearch(rpc, snapshot, health)
-          .locateExtents(extentIds)
-          .thenApply(found -> new Lookup(found.locations(), found.silentNodeIds()));
+      return askStorageNodes(extentIds);
     }
     boolean mayAnswer =
         !silentShardIds.contains(shardId)
@@ -134,6 +169,7 @@ public final class FragmentLocator {
                 : router.callCatalog(shardId, findDead.build()),
             (located, dead) ->
                 new Lookup(
+                    Source.CATALOG,
                     located.getLocationsList(),
                     Set.copyOf(dead.getDeadFragmentsList()),
                     new ExtentTails(located.getLostOffsetsMap()),
@@ -148,7 +184,7 @@ public final class FragmentLocator {
     return router
         .locateForRead(shardId, extentIds)
         .exceptionally(_ -> List.of())
-        .thenApply(locations -> new Lookup(locations, nodeIds));
+        .thenApply(locations -> new Lookup(Source.SILENT_SHARD, locations, nodeIds));
   }
 
   private CompletableFuture<Void> inspectCopies(
@@ -184,7 +220,12 @@ public final class FragmentLocator {
     return lookup.otherNodeIds().isEmpty()
         ? FragmentCopies.createLost(fragment)
         : new FragmentCopies(
-            fragment, Availability.UNREADABLE, Optional.empty(), List.of(), lookup.otherNodeIds());
+            fragment,
+            Availability.UNREADABLE,
+            Optional.empty(),
+            List.of(),
+            lookup.otherNodeIds(),
+            lookup.source() == Source.STORAGE_NODES);
   }
 
   private FragmentCopies assessCopies(
@@ -218,7 +259,13 @@ public final class FragmentLocator {
               ? Availability.UNREADABLE
               : Availability.LOST;
     }
-    return new FragmentCopies(fragment, availability, Optional.of(extent), confirmed, holderIds);
+    return new FragmentCopies(
+        fragment,
+        availability,
+        Optional.of(extent),
+        confirmed,
+        holderIds,
+        lookup.source() == Source.STORAGE_NODES);
   }
 
   private static Placement filterReplicas(ExtentLocation source, Predicate<Replica> filter) {

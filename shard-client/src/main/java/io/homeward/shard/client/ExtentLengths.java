@@ -1,4 +1,4 @@
-package io.homeward.relocation;
+package io.homeward.shard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -7,17 +7,16 @@ import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.shard.api.ExtentRows;
-import io.homeward.shard.client.ShardRouter;
 import io.homeward.storage.Placements;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Determines the length of an extent from the index alone. */
-final class ExtentLengths {
+public final class ExtentLengths {
   private ExtentLengths() {}
 
   /** An open extent ends with its last committed range. Most have none. */
-  static CompletableFuture<Long> fetchEndOffset(
+  public static CompletableFuture<Long> fetchEndOffset(
       ShardRouter router, ClusterSnapshot snapshot, Shard shard, ExtentRow row) {
     if (row.getSealed()) {
       return completedFuture(row.getLength());

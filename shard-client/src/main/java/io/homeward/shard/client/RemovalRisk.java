@@ -1,4 +1,4 @@
-package io.homeward.relocation;
+package io.homeward.shard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -14,8 +14,6 @@ import io.homeward.protocol.storage.Replica;
 import io.homeward.rpc.RpcClient;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.api.ExtentTails;
-import io.homeward.shard.client.ExtentPages;
-import io.homeward.shard.client.ShardRouter;
 import io.homeward.storage.Placements;
 import io.homeward.storage.ReplicaInspection;
 import java.time.Duration;
@@ -32,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
  * Finds the extents that the removal of some nodes may lose. Another replica counts only if its
  * node confirms it now, since that node may be gone as well.
  */
-final class RemovalRisk {
+public final class RemovalRisk {
   private static final Duration INSPECTION_TIMEOUT = Duration.ofSeconds(3);
 
   private final ClusterSnapshot snapshot;
@@ -43,7 +41,7 @@ final class RemovalRisk {
   private final Set<Long> examinedExtentIds = new HashSet<>();
   private final Map<Long, Long> startOffsetsByExtentId = new TreeMap<>();
 
-  RemovalRisk(
+  public RemovalRisk(
       ClusterSnapshot snapshot,
       ClusterHealth health,
       RpcClient rpc,
@@ -56,7 +54,7 @@ final class RemovalRisk {
     this.removedNodeIds = new TreeSet<>(removedNodeIds);
   }
 
-  CompletableFuture<ExtentTails> findBytes(List<Shard> shards) {
+  public CompletableFuture<ExtentTails> findBytes(List<Shard> shards) {
     return Futures.collectAll(shards.stream().map(this::examineShard).toList())
         .thenApply(_ -> new ExtentTails(startOffsetsByExtentId));
   }
