@@ -12,8 +12,10 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.index.LookupRequest;
+import io.homeward.protocol.object.WriteCondition;
 import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.client.ShardedIndexClient;
+import io.homeward.shard.state.DeletionTombstones;
 import io.homeward.shard.state.StoredVersion;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
@@ -133,6 +135,31 @@ class FailoverHistorySimulationTest {
   }
 
   @Test
+  void recoversNoKeyThatAClientHasDeletedSince() {
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    List.of("key", "absent", "kept").forEach(key -> await(operator.putObject("sin", key)));
+    operator.forceFailover();
+    CheckedClient client = operator.connect("fra");
+    await(client.deleteObject("key"));
+    await(
+        client
+            .getStore()
+            .deleteObject(client.createAccess(), "absent", WriteCondition.getDefaultInstance()));
+    healAndWait();
+
+    assertThat(readLostWrites(/* recovers= */ true))
+        .containsExactlyInAnyOrder("key SUPERSEDED", "absent SUPERSEDED", "kept RECOVERED");
+    assertThat(listVersions()).map(version -> version.key().getKey()).containsExactly("kept");
+
+    cluster.waitUntil(
+        "the awaited bytes",
+        () -> await(operator.inspectStandby()).findPrimaryAwaitedByteCount().orElseThrow() == 0);
+    assertThat(hasTombstones()).isTrue();
+    await(operator.getProcess("fra").standbys().resyncStandby(TestMaps.BUCKET_NAME, true));
+    cluster.waitUntil("the deletion of the tombstones", () -> !hasTombstones());
+  }
+
+  @Test
   void refusesAResyncWhileThePrimaryIsAway() {
     cluster.dropRules.add(cluster.createIsolation("sin"));
     cluster.timeline.runFor(Duration.ofSeconds(5));
@@ -212,6 +239,12 @@ class FailoverHistorySimulationTest {
                     /* isMove= */ false));
 
     assertThat(promoted.getMinimumDateMillis()).isGreaterThanOrEqualTo(deletedMillis);
+  }
+
+  private boolean hasTombstones() {
+    return operator.countCommits("fra").keySet().stream()
+        .map(cluster.consensus::getLatestState)
+        .anyMatch(DeletionTombstones::hasRows);
   }
 
   private void assertLaterWriteSurvivesRecovery() {

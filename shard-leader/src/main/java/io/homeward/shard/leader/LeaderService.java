@@ -32,6 +32,7 @@ import io.homeward.shard.leader.session.SessionVerifier;
 import io.homeward.shard.leader.standby.CheckpointLogger;
 import io.homeward.shard.leader.standby.StandbyRepair;
 import io.homeward.shard.leader.standby.StandbySweep;
+import io.homeward.shard.leader.standby.TombstoneCleanup;
 import io.homeward.shard.leader.write.ArrivalTable;
 import io.homeward.shard.leader.write.NewKeyMarker;
 import io.homeward.shard.leader.write.ReleaseDelivery;
@@ -73,6 +74,7 @@ final class LeaderService implements AutoCloseable {
   private final Cancellable usageBackfill;
   private final Cancellable standbySweep;
   private final StandbyRepair standbyRepair;
+  private final Cancellable tombstoneCleanup;
   private final Cancellable checkpointLogger;
   private final Cancellable expiryTask;
   private boolean isClosed;
@@ -108,6 +110,7 @@ final class LeaderService implements AutoCloseable {
     usageBackfill = UsageBackfill.start(loop.router(), group);
     standbySweep = StandbySweep.start(homeRegion, loop.router(), group);
     standbyRepair = StandbyRepair.start(homeRegion, loop, group);
+    tombstoneCleanup = new TombstoneCleanup(loop.router(), group).start();
     checkpointLogger = CheckpointLogger.start(shard, loop.router(), group);
     expiryTask = ExpiryTask.start(homeRegion, loop, group, recovery::isRunning, mayServeBucket);
     getRegionShards().forEach(target -> releases.scheduleDelivery(target.getId()));
@@ -213,6 +216,7 @@ final class LeaderService implements AutoCloseable {
     usageBackfill.cancel();
     standbySweep.cancel();
     standbyRepair.cancel();
+    tombstoneCleanup.cancel();
     checkpointLogger.cancel();
     expiryTask.cancel();
   }

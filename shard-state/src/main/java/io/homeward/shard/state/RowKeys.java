@@ -103,6 +103,9 @@ final class RowKeys {
   /** Bucket id, to a MissedFailoverRow. */
   static final byte MISSED_FAILOVER = 0x38;
 
+  /** Bucket id, failover generation and a hash of a deleted version, to nothing. */
+  static final byte DELETION_TOMBSTONE = 0x39;
+
   /** The size of a table byte and one number. */
   static final int PREFIX_SIZE = 1 + Long.BYTES;
 

@@ -191,6 +191,10 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
         return changeLog.applyCommand(batch, context.epochMillis(), command.getChangeLog());
       }
       case STANDBY -> {
+        if (command.getStandby().hasObsoleteTombstones()) {
+          DeletionTombstones.deleteRows(batch, command.getStandby().getObsoleteTombstones());
+          return CommandResult.getDefaultInstance();
+        }
         return command.getStandby().hasRecovery()
             ? recoverVersions(batch, context.epochMillis(), command.getStandby())
             : applyToStandby(batch, context.epochMillis(), command.getStandby());
@@ -257,7 +261,11 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
               "The bucket has no former primary to recover from"));
     }
     imports.recoverVersions(
-        batch, new WriteTime(nowMillis, /* tracksDates= */ true), bucketId, command.getRecovery());
+        batch,
+        new WriteTime(nowMillis, /* tracksDates= */ true),
+        bucketId,
+        settings.getSettings(batch, bucketId),
+        command.getRecovery());
     return CommandResult.getDefaultInstance();
   }
 
@@ -315,7 +323,12 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
                   bucketId,
                   write.getPutObject())
               : objects.putObject(batch, time, bucketId, write.getPutObject(), isNewKey);
-      case DELETE_OBJECTS -> objects.deleteObjects(batch, time, bucketId, write.getDeleteObjects());
+      case DELETE_OBJECTS -> {
+        CommandResult result =
+            objects.deleteObjects(batch, time, bucketId, write.getDeleteObjects());
+        DeletionTombstones.recordDeletes(batch, bucketId, bucket, write.getDeleteObjects(), result);
+        yield result;
+      }
       case PUT_TAGS -> objects.putTags(batch, time, bucketId, write.getPutTags());
       case CREATE_UPLOAD ->
           uploads.createUpload(batch, nowMillis, bucketId, write.getCreateUpload());

@@ -149,15 +149,28 @@ final class StandbyQueries {
 
   private static VersionDigests findDigests(KeyValueReader store, StandbyQuery query) {
     var digests = VersionDigests.newBuilder();
+    long bucketId = query.getBucketId();
+    BucketSettings settings = BucketSettingsTable.readSettings(store, bucketId);
     for (VersionDigest version : query.getFindDigests().getVersionsList()) {
       VersionDigest.Builder found =
           digests.addVersionsBuilder().setKey(version.getKey()).setVersion(version.getVersion());
-      KeyRows key = KeyRows.read(store, query.getBucketId(), version.getKey());
+      KeyRows key = KeyRows.read(store, bucketId, version.getKey());
       ObjectRow row = key.findByNumber(version.getVersion());
       if (row != null && !VersionCopies.lacksParts(store, row)) {
         found.setDigest(VersionCopies.computeDigest(store, row));
       } else if (query.getDescribesVersions()) {
-        found.setHasNewerNullVersion(key.hasNullVersionAbove(version.getVersion()));
+        found
+            .setHasNewerNullVersion(
+                key.hasNullVersionAbove(version.getVersion())
+                    || DeletionTombstones.isDeleted(
+                        store,
+                        bucketId,
+                        settings,
+                        version.getKey(),
+                        DeletionTombstones.NULL_VERSION))
+            .setIsDeleted(
+                DeletionTombstones.isDeleted(
+                    store, bucketId, settings, version.getKey(), version.getVersion()));
       }
     }
     return digests.build();

@@ -76,7 +76,7 @@ public final class StandbyStreams {
         }
         imports.repairVersions(batch, time, bucketId, command.getRepair());
       }
-      case RECOVERY, KIND_NOT_SET -> {}
+      case RECOVERY, OBSOLETE_TOMBSTONES, KIND_NOT_SET -> {}
     }
     batch.put(createRowKey(bucketId), row.build().toByteArray());
     return CommandResult.getDefaultInstance();

@@ -1,6 +1,7 @@
 package io.homeward.shard.state;
 
 import io.homeward.consensus.store.KeyValueBatch;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.index.ChangeCause;
 import io.homeward.protocol.index.KeyUpdate;
 import io.homeward.protocol.index.ObjectRow;
@@ -42,10 +43,15 @@ record VersionImports(StandbyVersions versions, RangeOwnership ownership) {
 
   /**
    * Each version keeps its number, which is below those of all writes since the failover. So it
-   * becomes current only if the key has no later version, and replaces no later null version.
+   * becomes current only if the key has no later version, and replaces no later null version. It
+   * stays absent if a client has deleted it since.
    */
   void recoverVersions(
-      KeyValueBatch batch, WriteTime time, long bucketId, VersionRecovery recovery) {
+      KeyValueBatch batch,
+      WriteTime time,
+      long bucketId,
+      BucketSettings settings,
+      VersionRecovery recovery) {
     ChangeCause objectCause =
         recovery.getMatchesAnyCreationRule()
             ? ChangeCause.CHANGE_CAUSE_RECOVERY
@@ -57,7 +63,13 @@ record VersionImports(StandbyVersions versions, RangeOwnership ownership) {
       ObjectRow stored = key.findByNumber(number);
       if (stored == null
           && update.getVersions(0).getFirstPartIndex() == 0
-          && (source.getInfo().getHasVersionId() || !key.hasNullVersionAbove(number))) {
+          && (source.getInfo().getHasVersionId() || !key.hasNullVersionAbove(number))
+          && !DeletionTombstones.isDeleted(
+              batch,
+              bucketId,
+              settings,
+              update.getKey(),
+              source.getInfo().getHasVersionId() ? number : DeletionTombstones.NULL_VERSION)) {
         stored = insertVersion(batch, time, key, source, objectCause);
       }
       if (stored != null) {

@@ -18,10 +18,12 @@ import io.homeward.protocol.index.SetBucketSettings;
 import io.homeward.protocol.index.StandbyCommand;
 import io.homeward.protocol.index.StandbyQuery;
 import io.homeward.protocol.index.Subscription;
+import io.homeward.protocol.index.VersionDigest;
 import io.homeward.protocol.index.VersionRange;
 import io.homeward.protocol.index.VersionRanges;
 import io.homeward.protocol.index.VersionRecovery;
 import io.homeward.protocol.index.VersionRepair;
+import io.homeward.protocol.index.Write;
 import io.homeward.shard.api.ExtentIds;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,6 +138,35 @@ class VersionImportsTest {
   }
 
   @Test
+  void recoversNoVersionThatAClientHasDeletedByItsId() {
+    stream.changeSettings(
+        settings -> settings.setVersioning(VersioningState.VERSIONING_STATE_ENABLED));
+    long beforeRecovery = stream.source.putObject("key", 1).getVersion();
+    long afterRecovery = stream.source.putObject("key", 2).getVersion();
+    long kept = stream.source.putObject("key", 3).getVersion();
+    var recovery =
+        StandbyCommand.newBuilder()
+            .setRecovery(VersionRecovery.newBuilder().addAllUpdates(exportVersions()));
+    promoteStandby();
+
+    for (long version : List.of(beforeRecovery, afterRecovery)) {
+      Write.Builder write = standby.createWrite(TestStream.STANDBY_ID);
+      write
+          .getDeleteObjectsBuilder()
+          .addObjectsBuilder()
+          .setKey("key")
+          .getVersionIdBuilder()
+          .setNumber(version);
+      standby.applyWrite(write);
+      applyCommand(recovery);
+    }
+
+    assertThat(TestStream.listDigests(standby, TestStream.STANDBY_ID))
+        .map(VersionDigest::getVersion)
+        .containsExactly(kept);
+  }
+
+  @Test
   void exportsTheLargestObjectsInPages() {
     stream.uploadInParts("key", 400, 200);
 
@@ -162,7 +193,9 @@ class VersionImportsTest {
             .setGeneration(100)
             .setMinimumNumber(1L << 51)
             .setVersioning(VersioningState.VERSIONING_STATE_ENABLED);
-    settings.getStandbyBuilder().setAbandonment(Abandonment.getDefaultInstance());
+    settings
+        .getStandbyBuilder()
+        .setAbandonment(Abandonment.newBuilder().setHasDisjointNumbers(true));
     settings.addSubscribersBuilder().setId(TARGET_ID).getEventsBuilder();
     settings
         .addNotificationRulesBuilder()

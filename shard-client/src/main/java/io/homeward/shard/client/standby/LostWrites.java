@@ -43,7 +43,7 @@ public record LostWrites(
   public enum Kind {
     /** It added an object or a delete marker. */
     RECOVERABLE,
-    /** The same, but a later write has replaced the key's null version. */
+    /** The same, but a later write has deleted it, or replaced the key's null version. */
     SUPERSEDED,
     /** It destroyed a version that the bucket still has. A recovery does not repeat that. */
     DELETION,
@@ -258,7 +258,9 @@ public record LostWrites(
   }
 
   private static boolean isReplaced(VersionDigest version, VersionDigest found) {
-    return !version.getInfo().getHasVersionId() && found.getHasNewerNullVersion();
+    return version.getInfo().getHasVersionId()
+        ? found.getIsDeleted()
+        : found.getHasNewerNullVersion();
   }
 
   private static LostWrite recordOutcome(LostWrite write, Set<VersionRange> skipped) {

@@ -1,0 +1,15 @@
+# `recover` revived deleted keys
+
+**Found by** the authors for unversioned keys, as a documented limit. An independent test by a model saw by reading that it also applies to versions.
+
+**How it showed.** A client deleted a key or a version after a forced failover. `recover` then added it from the former primary, since the bucket had no trace of the delete.
+
+**Cause.** Only a later version kept an earlier one from being recovered, and such a delete leaves none.
+
+**Fix.** While the bucket has a former primary, each delete that adds no marker leaves a tombstone: a hash of the key and version. So does one that finds nothing, since only the former primary may have
+that version. `lost-writes` calls it `SUPERSEDED`. The shard's leader deletes the tombstones after `resync` or `standby remove`.
+An expiry leaves none, because it must not hide a newer lost write, and the same rule removes what is recovered.
+
+**Cost.** 33 bytes for each such delete until then. The hash can confirm a guess at an erased name meanwhile, which the frozen former primary may still have in full. A failover below feature version 5 has no tombstones.
+
+**Tests.** `FailoverHistorySimulationTest.recoversNoKeyThatAClientHasDeletedSince`, `VersionImportsTest.recoversNoVersionThatAClientHasDeletedByItsId`.
