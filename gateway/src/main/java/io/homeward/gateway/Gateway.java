@@ -426,7 +426,7 @@ public final class Gateway implements ObjectStore {
                 uploads.callInSession(
                     access,
                     (sessionId, bucket) -> {
-                      access.encryption().checkAllowedBy(bucket.settings());
+                      access.encryption().checkAllowedBy(bucket.mapEntry().getSettings());
                       return index.createUpload(sessionId, bucket, upload);
                     }));
   }

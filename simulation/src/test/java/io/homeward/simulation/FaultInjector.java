@@ -255,6 +255,7 @@ final class FaultInjector {
     if (process != null) {
       boolean isEnabled = random.nextBoolean();
       record("set ship_home_first=" + isEnabled);
+      cluster.invariants.keystreams.mayMoveUploads |= isEnabled;
       process.buckets().setShipHomeFirst(TestMaps.BUCKET_NAME, isEnabled);
     }
   }

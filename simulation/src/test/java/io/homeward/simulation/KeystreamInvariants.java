@@ -47,7 +47,9 @@ final class KeystreamInvariants {
    */
   private record SecretUse(Object content, Map<List<Fragment>, Boolean> refusalsByFragments) {}
 
-  /** A failover copies an upload's ciphertext into the extents of another home. */
+  /**
+   * A failover, or the start of ship-home-first, copies an upload's ciphertext to other extents.
+   */
   boolean mayMoveUploads;
 
   private final Violations violations;

@@ -92,6 +92,25 @@ class LateSettingsSimulationTest {
     assertThat(failure).matches(each -> CheckedClient.hasReason(each, Reason.ACCESS_DENIED));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shipsHomeFirst(boolean isEncrypted) {
+    cluster.invariants.keystreams.mayMoveUploads = true;
+    cluster.await(
+        cluster.listProcesses().getFirst().buckets().setShipHomeFirst(TestMaps.BUCKET_NAME, true));
+    assertThat(getCachedBucket().getShipHomeFirst()).isFalse();
+    var encryption = isEncrypted ? RequestedEncryption.SERVER : RequestedEncryption.DEFAULT;
+
+    cluster.await(putObject(client.createAccess().withEncryption(encryption), 3_000_000));
+    cluster.listNodes(SimulatedCluster.NEARBY_REGION).forEach(SimulatedNode::crash);
+
+    CheckedClient reader =
+        cluster.await(
+            CheckedClient.connect(
+                cluster, cluster.listProcesses().getFirst(), TestMaps.BUCKET_NAME));
+    cluster.await(reader.readObject("key", new ByteSelection.All()));
+  }
+
   @Test
   void acceptsWriteThatTheSettingsWouldNotChange() {
     requireEncryption();

@@ -156,8 +156,19 @@ public final class BucketService implements BucketClient {
   @Override
   public CompletableFuture<Void> setShipHomeFirst(String name, boolean isEnabled) {
     return updater
-        .updateMap(map -> changeBucket(map, name, bucket -> bucket.setShipHomeFirst(isEnabled)))
-        .thenAccept(_ -> {});
+        .updateMap(
+            map -> {
+              changeBucket(map, name, bucket -> bucket.setShipHomeFirst(isEnabled));
+              if (!isEnabled) {
+                return List.<Shard>of();
+              }
+              // A gateway with an older map would acknowledge any key's upload from nearby disks.
+              Revocations.withdrawAllPrincipals(map);
+              return listShards(map, name);
+            })
+        .thenCompose(
+            shards ->
+                isEnabled ? confirmChange(shards, "ship-home-first", name) : completedFuture(null));
   }
 
   @Override
@@ -252,6 +263,11 @@ public final class BucketService implements BucketClient {
   private static List<Shard> withdrawDocuments(ClusterMap.Builder map, String name) {
     Bucket bucket = map.getBuckets(getBucketIndex(map, name));
     Revocations.revokePrincipal(map, Revocations.getPrincipalId(bucket));
+    return listShards(map, name);
+  }
+
+  private static List<Shard> listShards(ClusterMap.Builder map, String name) {
+    Bucket bucket = map.getBuckets(getBucketIndex(map, name));
     return new ClusterSnapshot(map.build()).getShards(bucket.getHomeRegion());
   }
 

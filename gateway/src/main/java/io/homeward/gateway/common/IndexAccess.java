@@ -186,7 +186,7 @@ public final class IndexAccess {
         snapshot.getVersion(),
         sendsPrincipal ? principalId : 0,
         OptionalLong.of(access.deadline().startWait()),
-        bucket.getSettings(),
+        bucket,
         snapshot.featureVersion() >= FeatureVersion.V4
             ? access.describeRequester().apply(bucket)
             : Requester.getDefaultInstance(),

@@ -13,6 +13,7 @@ import io.homeward.gateway.common.NearbyInspection;
 import io.homeward.gateway.session.Session;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.UploadSink;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.encryption.ContentSecret;
 import io.homeward.protocol.object.Checksum;
 import io.homeward.protocol.storage.ExtentLocation;
@@ -195,7 +196,7 @@ public final class Upload<T> implements UploadSink<T> {
       Checksum checksum,
       List<ReplicaInfo> inspectedReplicas,
       long inspectedNanos) {
-    access.encryption().checkAllowedBy(bucket.settings());
+    access.encryption().checkAllowedBy(bucket.mapEntry().getSettings());
     if (!session.acceptsUploads()) {
       return CompletableFuture.failedFuture(Failures.createSessionEnded());
     }
@@ -212,7 +213,7 @@ public final class Upload<T> implements UploadSink<T> {
             estimateTimeSinceLastByte(),
             inheritedSecret != null ? inheritedSecret : body.getSecret());
     if (!bucket.homeRegion().equals(access.bucket().getHomeRegion())
-        || needsEncryption(bucket, content)) {
+        || violatesSettings(bucket.mapEntry(), content)) {
       return mover.moveUpload(access, key, bucket, content, body.listExtents(), committer);
     }
     PendingWrite<T> write = committer.submitWrite(session.getId(), bucket, content);
@@ -223,14 +224,16 @@ public final class Upload<T> implements UploadSink<T> {
     return session.watchForExpiry(write.answer());
   }
 
-  /**
-   * Returns whether a client's plaintext was admitted before the bucket required encryption. A
-   * standby's copier has no access key, and its ciphertext comes without a secret.
-   */
-  private boolean needsEncryption(BucketRef bucket, Content content) {
-    return content.secret() == null
-        && bucket.settings().hasEncryption()
-        && access.accessKey() != null;
+  /** Returns whether the body was stored before {@code current} required more of it. */
+  private boolean violatesSettings(Bucket current, Content content) {
+    if (access.accessKey() == null) {
+      // A standby's copier, which writes at home, and whose ciphertext comes without a secret.
+      return false;
+    }
+    return (content.secret() == null && current.getSettings().hasEncryption())
+        || (current.getShipHomeFirst()
+            && body.listExtents().stream()
+                .anyMatch(extent -> !extent.getRegion().equals(current.getHomeRegion())));
   }
 
   /** An unknown resolution leaves the extents unsettled, so that recovery decides (I7). */

@@ -14,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Repeats an upload in its bucket's new home, after the former one has logged its refusal. An
- * extent belongs to one home, so the stored bytes are copied into new ones within their region.
- * Plaintext is repeated in the same way, and encrypted, if its bucket has begun to require that.
+ * extent belongs to one home, so the stored bytes are copied into new ones within their region. An
+ * upload is also repeated if its bucket has begun to require encryption or storage at home.
  */
 record UploadMover(UploadService uploads, SourceReader sources, RegionSelector regions) {
 
@@ -27,12 +27,7 @@ record UploadMover(UploadService uploads, SourceReader sources, RegionSelector r
       Upload.Content stored,
       List<ExtentLocation> locations,
       Committer<T> committer) {
-    Bucket bucket =
-        access.bucket().toBuilder()
-            .setId(moved.bucketId())
-            .setHomeRegion(moved.homeRegion())
-            .setSettings(moved.settings())
-            .build();
+    Bucket bucket = moved.mapEntry();
     return Failures.translate(
         committer
             .checkTarget(moved)

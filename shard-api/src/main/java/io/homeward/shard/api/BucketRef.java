@@ -1,7 +1,7 @@
 package io.homeward.shard.api;
 
 import io.homeward.common.Deadlines;
-import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.index.Requester;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
  * @param mapVersion the version of the cluster map with which the request was authorized
  * @param principalId what authorized the request, or 0 to subject it to every withdrawal of access
  * @param deadlineNanos when the client's request must have ended, if the call serves one
- * @param settings the bucket's in that map, if the call serves a request
+ * @param mapEntry the bucket in that map, if the call serves a request
  * @param requester what the events of a write say about its request; empty before feature version 4
  * @param isClientConnected whether the client still waits. Once it is false, it stays false.
  */
@@ -22,7 +22,7 @@ public record BucketRef(
     long mapVersion,
     long principalId,
     OptionalLong deadlineNanos,
-    BucketSettings settings,
+    Bucket mapEntry,
     Requester requester,
     BooleanSupplier isClientConnected) {
   public BucketRef(long bucketId, String homeRegion, long mapVersion) {
@@ -41,7 +41,7 @@ public record BucketRef(
         mapVersion,
         principalId,
         deadlineNanos,
-        BucketSettings.getDefaultInstance(),
+        Bucket.getDefaultInstance(),
         Requester.getDefaultInstance(),
         () -> true);
   }

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
-import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.ListPartsRequest;
 import io.homeward.protocol.index.PutPart;
@@ -59,7 +59,7 @@ class AbandonedWriteTest {
           BUCKET.mapVersion(),
           0,
           OptionalLong.empty(),
-          BucketSettings.getDefaultInstance(),
+          Bucket.getDefaultInstance(),
           Requester.getDefaultInstance(),
           isConnected::get);
 
