@@ -38,11 +38,11 @@ import org.jspecify.annotations.Nullable;
 final class WriteSequencer {
   private static final int MAX_QUEUED_COUNT = 65_536;
 
-  /** Lets a gateway repeat a lost message. */
-  private static final long CHECK_MARGIN_NANOS = Duration.ofMillis(500).toNanos();
-
-  /** The longest that a silent gateway delays a target. Two such round trips fill a deadline. */
-  private static final long MAX_CHECK_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+  /**
+   * The longest that a silent gateway delays a target. Two such round trips fill a deadline, and a
+   * shorter timeout lets a slow gateway's writes lose their positions again and again.
+   */
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
 
   private static final ShardResponse NEEDS_CHECK =
       ShardResponse.newBuilder().setNeedsConnectionCheck(true).build();
@@ -107,9 +107,7 @@ final class WriteSequencer {
     QueuedWrite queued = findQueued(write);
     long predecessorNanos =
         queued == null ? arrivals.recordArrival(targets) : queued.predecessorNanos;
-    long nowNanos = scheduler.getNanoTime();
-    long checkAgeNanos = nowNanos - connectedNanos.orElse(nowNanos);
-    boolean isChecked = checkAgeNanos <= nowNanos - predecessorNanos;
+    boolean isChecked = connectedNanos.orElse(predecessorNanos) - predecessorNanos >= 0;
     if (queued == null) {
       // No gateway waits for a late copy of a decided write, so nobody would send its check.
       if (isChecked ? !hasQueue(targets) : hasResult.test(write)) {
@@ -122,14 +120,14 @@ final class WriteSequencer {
                 "%d writes wait for earlier ones of their keys".formatted(MAX_QUEUED_COUNT)));
       }
       queued = new QueuedWrite(new WriteId(write), targets, predecessorNanos);
-      enqueueWrite(queued, checkAgeNanos);
+      enqueueWrite(queued);
     }
     if (!isChecked) {
       return CompletableFuture.completedFuture(NEEDS_CHECK);
     }
     queued.timer.cancel();
     queued.checkedWrite = write;
-    queued.checkedNanos = nowNanos;
+    queued.checkedNanos = scheduler.getNanoTime();
     logReadyWrites(new ArrayDeque<>(List.of(queued)));
     return queued.response;
   }
@@ -161,14 +159,12 @@ final class WriteSequencer {
         && Arrays.stream(targets).anyMatch(queuesByTarget::containsKey);
   }
 
-  /** A check is about one round trip old on arrival, since it is dated by an earlier response. */
-  private void enqueueWrite(QueuedWrite queued, long checkAgeNanos) {
+  private void enqueueWrite(QueuedWrite queued) {
     queuedWritesById.put(queued.id, queued);
     for (long target : queued.targets) {
       queuesByTarget.put(target, queued);
     }
-    long timeoutNanos = Math.min(2 * checkAgeNanos + CHECK_MARGIN_NANOS, MAX_CHECK_TIMEOUT_NANOS);
-    queued.timer = scheduler.schedule(Duration.ofNanos(timeoutNanos), () -> dropWrite(queued));
+    queued.timer = scheduler.schedule(CHECK_TIMEOUT, () -> dropWrite(queued));
   }
 
   /** A later copy of a dropped write is a new arrival. */
