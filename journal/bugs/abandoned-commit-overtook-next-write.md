@@ -12,8 +12,8 @@ request in another region. The shard accepted it until its deadline, 4.7 s later
 logs it only if every earlier write of its key had arrived by then, and otherwise asks for another check.
 [The decision](../decisions/abandoned-writes.md) has the argument and the other options.
 
-**Cost.** A second round trip for a key that changed within the last one, and a wait of one round trip for that
-key's other writers. 1 MiB for each replica of a shard.
+**Cost.** A second round trip for a key that another gateway changed within the last one, and a wait of one round trip for that
+key's other writers. 1.4 MiB for each replica of a shard.
 
 **Tests.** `AbandonedWriteTest`, and `DisconnectSimulationTest`, which reports the overtaking at feature version 4.
 The original case now loses 0 of 60.

@@ -77,6 +77,16 @@ class AbandonedWriteTest {
   }
 
   @Test
+  void putOnTheLinkDoesNotOvertakeLaterWriteThroughTheSameGateway() {
+    delayDistantGateway(Duration.ofMillis(20));
+    startPutAndDisconnect();
+    delayDistantGateway(Duration.ZERO);
+    distant.put("key", "new");
+
+    assertKeyHasNewContent();
+  }
+
+  @Test
   void putOnTheLinkDoesNotOvertakeDeleteOfMissingKey() {
     startPutAndDisconnect();
     scheduler.await(nearby.index.deleteObjects(nearby.sessionId, BUCKET, createDeletes("key")));

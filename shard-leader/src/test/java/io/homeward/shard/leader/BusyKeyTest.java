@@ -22,15 +22,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * The faults and loads of {@link CommitProtocolTest} and {@link WriteBacklogTest} on a single key,
- * whose writes need a second check of their connections. Each must still be applied once.
+ * The faults and loads of {@link CommitProtocolTest} and {@link WriteBacklogTest}, from gateways
+ * that take turns at one key. Their writes need second checks, and each must still be applied once.
  */
 class BusyKeyTest {
   private static final Duration PUT_INTERVAL = Duration.ofMillis(1);
 
   private final SimulatedIndex cluster = new SimulatedIndex();
   private final SimulatedScheduler scheduler = cluster.scheduler;
-  private final Client client = cluster.new Client(6);
+  private final List<Client> clients =
+      List.of(cluster.new Client(6), cluster.new Client(7), cluster.new Client(11));
   private final int shardId = cluster.getShardId("key");
   private final int leaderNodeId = cluster.consensus.getLeaderNodeId(shardId);
   private final List<CompletableFuture<ObjectInfo>> answers = new ArrayList<>();
@@ -55,7 +56,7 @@ class BusyKeyTest {
     scheduler.schedule(Duration.ofMillis(500), () -> pauseNode(leaderNodeId, Duration.ofHours(1)));
     scheduler.schedule(Duration.ofMillis(650), () -> cluster.consensus.electLeader(shardId, 5));
 
-    startPuts(client, 1000, PUT_INTERVAL);
+    startPuts(1000, PUT_INTERVAL);
 
     assertEachPutAppliesOnce();
     // Each leader asks for a check, and the first one's last request waits for its hedge.
@@ -70,7 +71,7 @@ class BusyKeyTest {
         Duration.ofMillis(600),
         () -> cluster.consensus.electLeader(shardId, (leaderNodeId + 1) % 5 + 1));
 
-    startPuts(client, 1000, PUT_INTERVAL);
+    startPuts(1000, PUT_INTERVAL);
 
     assertEachPutAppliesOnce();
   }
@@ -79,7 +80,7 @@ class BusyKeyTest {
   void sendsCommitsAboutThreeTimesWhileTheShardIsSilent() {
     pauseNode(leaderNodeId, Duration.ofSeconds(2));
 
-    startPuts(client, 1000, PUT_INTERVAL);
+    startPuts(1000, PUT_INTERVAL);
 
     assertEachPutAppliesOnce();
     assertThat(sentCount).isLessThan(3300);
@@ -93,9 +94,11 @@ class BusyKeyTest {
     cluster.network.setExtraDelay(
         message ->
             Duration.ofMillis(
-                message.targetNodeId() == client.nodeId ? answerCount.incrementAndGet() : 0));
+                clients.stream().anyMatch(client -> client.nodeId == message.targetNodeId())
+                    ? answerCount.incrementAndGet()
+                    : 0));
 
-    startPuts(client, 1000, Duration.ZERO);
+    startPuts(1000, Duration.ZERO);
 
     assertEachPutAppliesOnce();
     // To the dead leader, to the new one, with the check, and about one hedge.
@@ -104,9 +107,7 @@ class BusyKeyTest {
 
   @Test
   void commitsBurstBeyondTheLeadersLimit() {
-    for (Client each : List.of(client, cluster.new Client(7), cluster.new Client(11))) {
-      startPuts(each, 12_000, Duration.ZERO);
-    }
+    startPuts(36_000, Duration.ZERO);
 
     assertEachPutAppliesOnce();
   }
@@ -116,8 +117,9 @@ class BusyKeyTest {
   }
 
   /** Each put has the deadline of a client's request. */
-  private void startPuts(Client sender, int putCount, Duration interval) {
+  private void startPuts(int putCount, Duration interval) {
     for (int index = 0; index < putCount; index++) {
+      Client sender = clients.get(index % clients.size());
       long startNanos = scheduler.getNanoTime();
       var deadline =
           OptionalLong.of(sender.router.getScheduler().getNanoTime() + Deadlines.GIVE_UP.toNanos());

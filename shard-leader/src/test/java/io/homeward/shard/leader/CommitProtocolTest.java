@@ -17,7 +17,6 @@ import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.RecentRevocations;
 import io.homeward.protocol.index.LookupRequest;
-import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.object.ListQuery;
 import io.homeward.protocol.object.ObjectInfo;
@@ -78,9 +77,14 @@ class CommitProtocolTest {
     assertThat(timePut()).isLessThan(ROUND_TRIP.plusMillis(700));
   }
 
-  /** Like a killed process, the leader drops datagrams, and has a successor after 150 ms. */
-  @Test
-  void commitsWithinTwoRoundTripsAndTheHedgeMarginAfterLeaderFailsUnderLoad() {
+  /**
+   * Like a killed process, the leader drops datagrams, and has a successor after 150 ms. A hedge
+   * that arrives after later writes of its key needs another check of its connection.
+   */
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 3"})
+  void commitsWithinFewRoundTripsAndTheHedgeMarginAfterLeaderFailsUnderLoad(
+      boolean usesOneKey, int roundTripCount) {
     int leaderNodeId = cluster.consensus.getLeaderNodeId(shardId);
     scheduler.schedule(
         Duration.ofMillis(500),
@@ -92,14 +96,15 @@ class CommitProtocolTest {
       long startNanos = scheduler.getNanoTime();
       waits.add(
           client
-              .startPut(createPutOfNewKey())
+              .startPut(
+                  client.createPut(usesOneKey ? "key" : cluster.createKeyOfShard(shardId), "value"))
               .answer()
               .thenApply(_ -> Duration.ofNanos(scheduler.getNanoTime() - startNanos)));
       scheduler.runFor(Duration.ofMillis(1));
     }
 
     assertThat(Collections.max(scheduler.await(Futures.collectAll(waits))))
-        .isLessThan(ROUND_TRIP.multipliedBy(2).plusMillis(70));
+        .isLessThan(ROUND_TRIP.multipliedBy(roundTripCount).plusMillis(70));
   }
 
   @Test
@@ -181,7 +186,7 @@ class CommitProtocolTest {
         });
 
     for (int i = 0; i < 2000; i++) {
-      client.startPut(createPutOfNewKey());
+      client.startPut(client.createPut("key", "value"));
       scheduler.runFor(Duration.ofMillis(1));
     }
     scheduler.runFor(Duration.ofSeconds(4));
@@ -227,7 +232,7 @@ class CommitProtocolTest {
   private CompletableFuture<List<ObjectInfo>> startPutsEveryMillisecond(int putCount) {
     List<CompletableFuture<ObjectInfo>> answers = new ArrayList<>();
     for (int i = 0; i < putCount; i++) {
-      answers.add(client.startPut(createPutOfNewKey()).answer());
+      answers.add(client.startPut(client.createPut("key", "value")).answer());
       scheduler.runFor(Duration.ofMillis(1));
     }
     return Futures.collectAll(answers);
@@ -511,11 +516,6 @@ class CommitProtocolTest {
                 .mapToObj(_ -> client.startPut(client.createPut("key", "value")).answer())
                 .toList()));
     return Duration.ofNanos(scheduler.getNanoTime() - startNanos);
-  }
-
-  /** Concurrent writes of one key would take a second round trip. */
-  private PutObject.Builder createPutOfNewKey() {
-    return client.createPut(cluster.createKeyOfShard(shardId), "value");
   }
 
   private Duration timePut() {

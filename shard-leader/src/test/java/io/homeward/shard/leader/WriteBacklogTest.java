@@ -88,8 +88,7 @@ class WriteBacklogTest {
 
   private void startPuts(SimulatedIndex.Client sender, int count) {
     for (int index = 0; index < count; index++) {
-      answers.add(
-          sender.startPut(sender.createPut(cluster.createKeyOfShard(shardId), "x")).answer());
+      answers.add(sender.startPut(sender.createPut("key", "x")).answer());
     }
   }
 }

@@ -104,9 +104,10 @@ final class WriteSequencer {
     if (targets.length == 0) {
       return logUnordered(write).thenApply(WriteSequencer::createResponse);
     }
+    var id = new WriteId(write);
     QueuedWrite queued = findQueued(write);
     long predecessorNanos =
-        queued == null ? arrivals.recordArrival(targets) : queued.predecessorNanos;
+        queued == null ? arrivals.recordArrival(targets, id) : queued.predecessorNanos;
     boolean isChecked = connectedNanos.orElse(predecessorNanos) - predecessorNanos >= 0;
     if (queued == null) {
       // No gateway waits for a late copy of a decided write, so nobody would send its check.
@@ -119,7 +120,7 @@ final class WriteSequencer {
                 ConsensusException.Reason.OVERLOADED,
                 "%d writes wait for earlier ones of their keys".formatted(MAX_QUEUED_COUNT)));
       }
-      queued = new QueuedWrite(new WriteId(write), targets, predecessorNanos);
+      queued = new QueuedWrite(id, targets, predecessorNanos);
       enqueueWrite(queued);
     }
     if (!isChecked) {

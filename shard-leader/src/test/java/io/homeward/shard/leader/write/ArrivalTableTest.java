@@ -6,7 +6,9 @@ import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.Write;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -16,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ArrivalTableTest {
   private final SimulatedScheduler scheduler = new SimulatedScheduler();
   private final ArrivalTable table = new ArrivalTable(scheduler);
+  private long sessionCount;
 
   @Test
   void neverReturnsTimeBeforeThePreviousArrival() {
@@ -30,6 +33,29 @@ class ArrivalTableTest {
         assertThat(boundNanos).isGreaterThanOrEqualTo(previousNanos);
       }
     }
+  }
+
+  @Test
+  void omitsOnlyTheEarlierWritesOfTheSameSession() {
+    record Arrival(WriteId id, long nanos) {}
+    var random = new Random(1);
+    List<Arrival> arrivals = new ArrayList<>();
+    int exemptCount = 0;
+    for (int index = 0; index < 3000; index++) {
+      scheduler.runFor(Duration.ofMillis(1));
+      var id = new WriteId(random.nextInt(10) == 0 ? 1 : 2, index + random.nextLong(4));
+
+      long boundNanos = recordPut("key", id);
+
+      assertThat(arrivals)
+          .filteredOn(each -> each.nanos() > boundNanos)
+          .allMatch(
+              each ->
+                  each.id().sessionId() == id.sessionId() && each.id().sequence() <= id.sequence());
+      exemptCount += index > 0 && boundNanos < arrivals.getLast().nanos() ? 1 : 0;
+      arrivals.add(new Arrival(id, scheduler.getNanoTime()));
+    }
+    assertThat(exemptCount).isPositive();
   }
 
   @Test
@@ -56,8 +82,13 @@ class ArrivalTableTest {
     assertThat(mistakeCount).isLessThanOrEqualTo(maxMistakeCount);
   }
 
+  /** Each put has a session of its own. */
   private long recordPut(String key) {
+    return recordPut(key, new WriteId(++sessionCount, 1));
+  }
+
+  private long recordPut(String key, WriteId id) {
     var write = Write.newBuilder().setBucketId(1).setPutObject(PutObject.newBuilder().setKey(key));
-    return table.recordArrival(WriteTargets.hashTargets(write.build()));
+    return table.recordArrival(WriteTargets.hashTargets(write.build()), id);
   }
 }
