@@ -36,7 +36,7 @@ separate windows, and known bad events cannot shrink that of the new ones.
 After 32 failures in a row, new batches are no longer halved at once. Otherwise a target that answers 500 to everything would get 2,000 requests per batch of 1,000.
 
 Growth by one per success until the first timeout would overshoot, and a slow server still works on requests that have timed out. So the window grows fast only while responses take
-under 5 s or near their minimum, and otherwise by one per round trip. A first version added one per fast response, and delivered 5,967 of the 6,000 events
+under 5 s or near their minimum in the current backlog, and otherwise by one per round trip. A first version added one per fast response, and delivered 5,967 of the 6,000 events
 that `EventDeliveryTest` expects in 3 s. It now adds two for a response within 0.5 s.
 
 An independent review by a model found three faults in the first version. It halved a batch at each 429, so a target with a rate limit got single events. And it did not grow the window at all

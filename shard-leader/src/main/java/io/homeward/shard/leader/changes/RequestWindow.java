@@ -62,6 +62,8 @@ final class RequestWindow {
       maxEventCount *= 2;
     }
     if (!isLimiting) {
+      // The next backlog's events may take longer, so it measures its own minimum.
+      minLatencyNanos = Long.MAX_VALUE;
       return;
     }
     if (latencyNanos < IMMEDIATE_NANOS) {
