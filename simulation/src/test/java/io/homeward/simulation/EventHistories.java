@@ -22,6 +22,7 @@ import io.homeward.shard.state.ChangeQueues;
 import io.homeward.shard.state.SubscriptionId;
 import io.homeward.simulation.KeyHistories.ObjectKey;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,7 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -55,6 +56,9 @@ final class EventHistories {
 
     /** Cleared by a detachment before the delivery, and by the loss of the commit. */
     boolean isRequired;
+
+    /** Only an event whose delivery has failed may be discarded. */
+    boolean hasFailed;
 
     Expectation(Description description, int shardId, long logIndex, Subscription subscription) {
       this.description = description;
@@ -94,14 +98,18 @@ final class EventHistories {
       Subscription subscription =
           getSubscription(shard, change.getBucketId(), change.getSubscriberId());
       // Only the events that had not been trimmed as delivered are excused.
-      excuseEvents(shardId, subscription, each -> each > subscription.getTrimmedSequence());
+      excuseEvents(
+          shardId, subscription, each -> each.queueSequence > subscription.getTrimmedSequence());
     }
     if (change.getDeletion().getIsDiscarded() && isSubscribed(change.getBucketId())) {
       ChangeDeletion.Range range = change.getDeletion().getRanges(0);
       excuseEvents(
           shardId,
           getSubscription(shard, change.getBucketId(), change.getSubscriberId()),
-          each -> each > range.getAfterSequence() && each <= range.getLastSequence());
+          each ->
+              each.hasFailed
+                  && each.queueSequence > range.getAfterSequence()
+                  && each.queueSequence <= range.getLastSequence());
     }
     Write write = command.getWrite();
     CommandResult result = shard.getResult(context);
@@ -137,11 +145,20 @@ final class EventHistories {
         .forEach(each -> each.isRequired = false);
   }
 
+  void recordFailure(long targetId, Event event) {
+    expectations.getOrDefault(createFeed(targetId, event), List.of()).stream()
+        .filter(each -> each.queueSequence >= event.row().getSequence())
+        .min(Comparator.comparingLong(each -> each.queueSequence))
+        .ifPresent(each -> each.hasFailed = true);
+  }
+
+  private static Feed createFeed(long targetId, Event event) {
+    return new Feed(
+        targetId, new ObjectKey(KeyHistories.getOriginId(event.bucketId()), event.row().getKey()));
+  }
+
   void recordDelivery(long targetId, Event event) {
-    var feed =
-        new Feed(
-            targetId,
-            new ObjectKey(KeyHistories.getOriginId(event.bucketId()), event.row().getKey()));
+    Feed feed = createFeed(targetId, event);
     ChangeRow earlier =
         deliveries
             .computeIfAbsent(feed, _ -> new TreeMap<>())
@@ -231,13 +248,14 @@ final class EventHistories {
         .orElse(Subscription.getDefaultInstance());
   }
 
-  private void excuseEvents(int shardId, Subscription subscription, LongPredicate isExcused) {
+  private void excuseEvents(
+      int shardId, Subscription subscription, Predicate<Expectation> isExcused) {
     expectations.forEach(
         (feed, expected) -> {
           if (feed.targetId() == subscription.getSubscriber().getId()
               && feed.key().bucketId() == KeyHistories.getOriginId(subscription.getBucketId())) {
             expected.stream()
-                .filter(each -> each.shardId == shardId && isExcused.test(each.queueSequence))
+                .filter(each -> each.shardId == shardId && isExcused.test(each))
                 .forEach(each -> each.isRequired = false);
           }
         });

@@ -255,7 +255,7 @@ final class FaultInjector {
     if (process != null) {
       boolean isEnabled = random.nextBoolean();
       record("set ship_home_first=" + isEnabled);
-      cluster.invariants.keystreams.mayMoveUploads |= isEnabled;
+      cluster.invariants.keystreams.mayShipUploadsHome |= isEnabled;
       process.buckets().setShipHomeFirst(TestMaps.BUCKET_NAME, isEnabled);
     }
   }

@@ -79,10 +79,16 @@ final class IndexInvariants {
     this.histories = histories;
     this.versions = versions;
     events = new EventHistories(violations);
-    keystreams = new KeystreamInvariants(violations, this::findExtent);
+    keystreams = new KeystreamInvariants(violations, this::findExtent, this::isAtHome);
     standbys = new StandbyInvariants(violations, this::getShard, this::isLive);
     expiries = new ExpiryChecker(versions, violations);
     this.isReplicaWritten = isReplicaWritten;
+  }
+
+  private boolean isAtHome(Fragment fragment) {
+    String homeRegion = getHomeRegion.apply(ExtentIds.getShardId(fragment.getExtentId()));
+    return findExtent(fragment.getExtentId()).stream()
+        .allMatch(row -> row.getLocation().getRegion().equals(homeRegion));
   }
 
   /** {@code listener} receives each committed command once. */

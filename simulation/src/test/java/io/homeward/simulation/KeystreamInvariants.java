@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -47,17 +48,24 @@ final class KeystreamInvariants {
    */
   private record SecretUse(Object content, Map<List<Fragment>, Boolean> refusalsByFragments) {}
 
-  /**
-   * A failover, or the start of ship-home-first, copies an upload's ciphertext to other extents.
-   */
+  /** A failover copies an upload's ciphertext into the extents of another home. */
   boolean mayMoveUploads;
+
+  /** The start of ship-home-first copies a refused upload's ciphertext home, once. */
+  boolean mayShipUploadsHome;
+
+  private final Predicate<Fragment> isAtHome;
 
   private final Violations violations;
   private final LongFunction<Optional<ExtentRow>> findExtent;
   private final Map<ByteString, SecretUse> usesBySecret = new HashMap<>();
   private final Map<ByteString, RangeMap<Long, List<Fragment>>> sourcesByKey = new HashMap<>();
 
-  KeystreamInvariants(Violations violations, LongFunction<Optional<ExtentRow>> findExtent) {
+  KeystreamInvariants(
+      Violations violations,
+      LongFunction<Optional<ExtentRow>> findExtent,
+      Predicate<Fragment> isAtHome) {
+    this.isAtHome = isAtHome;
     this.violations = violations;
     this.findExtent = findExtent;
   }
@@ -135,7 +143,11 @@ final class KeystreamInvariants {
           use.content().equals(content)
               && (refusals.isEmpty()
                   || refusals.containsKey(fragments)
-                  || (mayMoveUploads && !refusals.containsValue(false))),
+                  || (mayMoveUploads && !refusals.containsValue(false))
+                  || (mayShipUploadsHome
+                      && refusals.size() == 1
+                      && !refusals.containsValue(false)
+                      && fragments.stream().allMatch(isAtHome))),
           "E1: two attempts share a secret");
       refusals.merge(fragments, REFUSALS.contains(result.getStatus()), Boolean::logicalOr);
       return;

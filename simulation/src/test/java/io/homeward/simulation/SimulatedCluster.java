@@ -127,6 +127,7 @@ final class SimulatedCluster {
       Layout layout) {
     this.hasMixedDeadlines = hasMixedDeadlines;
     this.removedFence = removedFence;
+    invariants.standbys.checksReleasedBytes = removedFence != RemovedFence.SNAPSHOT_ORDER;
     // Consecutive seeds give Random similar first values.
     random = new Random(new Random(seed).nextLong());
     network = new SimulatedNetwork(timeline, random);

@@ -40,6 +40,9 @@ record SimulatedTargets(SimulatedCluster cluster, Scheduler sender) implements E
               events.forEach(
                   event -> cluster.invariants.events.recordDelivery(target.getId(), event)));
     }
+    if (isRequestLost || fate == 1) {
+      events.forEach(event -> cluster.invariants.events.recordFailure(target.getId(), event));
+    }
     return Futures.sleep(sender, delay.plusMillis(1))
         .thenCompose(
             _ ->

@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares each standby with its primary after every command that may have changed either. */
 final class StandbyInvariants {
+  /** False where S3 would report a removed fence before the invariant that a test checks. */
+  boolean checksReleasedBytes = true;
+
   private final Violations violations;
   private final IntFunction<ReferenceShard> getShard;
   private final Predicate<Fragment> isLive;
@@ -150,7 +153,9 @@ final class StandbyInvariants {
             .setAwaitedPage(AwaitedPageRequest.newBuilder().setMaxRowCount(Integer.MAX_VALUE));
     for (AwaitedRow each : runQuery(targetId, standby, awaited).getAwaitedPage().getRowsList()) {
       violations.check(
-          !isInStream.test(each.getKey()) || each.getFragmentsList().stream().allMatch(isLive),
+          !checksReleasedBytes
+              || !isInStream.test(each.getKey())
+              || each.getFragmentsList().stream().allMatch(isLive),
           "S3: the primary has released the bytes of %s",
           each);
     }

@@ -34,12 +34,11 @@ class StandbySimulationTest {
             .runWithEvents());
   }
 
-  /** The old batch may also name bytes that the primary has released, which S3 reports first. */
   @Test
   void catchesABatchFromAnOlderSnapshot() {
     assertThatThrownBy(
             new Simulation(1, Mix.LATE_BATCHES, RemovedFence.SNAPSHOT_ORDER)::runWithVersions)
-        .hasMessageFindingMatch("^S[123]:");
+        .hasMessageFindingMatch("^S[12]:");
     // With the fence in place, the same seed and faults violate nothing.
     new Simulation(1, Mix.LATE_BATCHES, RemovedFence.NONE).runWithVersions();
   }

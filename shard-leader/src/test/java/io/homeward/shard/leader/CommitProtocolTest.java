@@ -24,6 +24,7 @@ import io.homeward.protocol.object.WriteCondition;
 import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.client.PendingWrite;
 import io.homeward.shard.client.PendingWrite.Resolution;
+import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,6 +86,16 @@ class CommitProtocolTest {
   @CsvSource({"false, 2", "true, 3"})
   void commitsWithinFewRoundTripsAndTheHedgeMarginAfterLeaderFailsUnderLoad(
       boolean usesOneKey, int roundTripCount) {
+    assertCommitsAfterLeaderFails(usesOneKey, roundTripCount);
+  }
+
+  @Test
+  @KnownBug(failureMessage = "the longest wait")
+  void commitsToOneKeyWithinTwoRoundTripsAndTheHedgeMarginAfterLeaderFails() {
+    assertCommitsAfterLeaderFails(/* usesOneKey= */ true, 2);
+  }
+
+  private void assertCommitsAfterLeaderFails(boolean usesOneKey, int roundTripCount) {
     int leaderNodeId = cluster.consensus.getLeaderNodeId(shardId);
     scheduler.schedule(
         Duration.ofMillis(500),
@@ -104,6 +115,7 @@ class CommitProtocolTest {
     }
 
     assertThat(Collections.max(scheduler.await(Futures.collectAll(waits))))
+        .as("the longest wait")
         .isLessThan(ROUND_TRIP.multipliedBy(roundTripCount).plusMillis(70));
   }
 
