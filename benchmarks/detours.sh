@@ -22,13 +22,14 @@ measure_requests() {
   shift
   start_metrics_interval
   run_homeward bench "${bench_options[@]}" --read-region usw --warm-up 3s \
-    --duration "${DURATION:-12s}" --output "$result_file" >/dev/null &
+    --duration "${DURATION:-12s}" --output "$result_file" >"$cluster_directory/bench.out" &
   sleep 6
   "$@" >/dev/null
   wait $! || true
   jq -r --arg name "$name" '.operations | to_entries[] | .key as $operation | .value
     | "\($name): \(.failure_count) of \(.count) \($operation) failed, "
     + "p50 \(.p50_ms) ms, p99 \(.p99_ms) ms, longest wait \(.max_ms) ms"' "$result_file"
+  sed -n "/^\(SATURATED \)\?\(generator\|link_simulator\):/s/^/$name: /p" "$cluster_directory/bench.out"
   print_metrics_interval | awk -v name="$name" 'NF == 5 { means = means ", " $1 " " $3 }
     END { print name ": mean waits in ms" means }'
 }

@@ -37,6 +37,9 @@ start_cluster() {
   if [[ ${PROFILE:-} != dev ]]; then
     # Nodes that are added or restarted later get them too.
     HOMEWARD_NODE_JAVA_OPTIONS="$(list_production_options) ${HOMEWARD_NODE_JAVA_OPTIONS:-}"
+    # Another release is measured with this checkout's link simulator.
+    [[ $server_root == "$root" ]] ||
+      HOMEWARD_NODE_JAVA_OPTIONS+=" -cp $root/link-simulator/target/classes:$server_root/cli/target/lib/homeward.jar"
     export HOMEWARD_NODE_JAVA_OPTIONS
     options=(--set "network.event_loop_count=${EVENT_LOOPS:-4}" "${options[@]}")
   fi
@@ -136,7 +139,7 @@ measure_reads() {
     # The last extents are closed and coded.
     [[ -z ${cluster_directory:-} ]] || sleep 10
   fi
-  options+=(--operation "$operation" --rate "$rate" --threads 4 ${region:+--region "$region"})
+  options+=(--operation "$operation" --rate "$rate" ${region:+--region "$region"})
   "$homeward" bench read "${options[@]}" --warm-up 0 --duration "${WARM_UP:-20s}" >/dev/null
   start_counts "$directory" "${server_pids[@]}"
   start_millis=$(get_cpu_millis "${server_pids[@]}")

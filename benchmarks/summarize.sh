@@ -16,6 +16,7 @@ awk '
     total_p99 = $5
   }
   / [1-9][0-9]* wrong answers/ { printf " WRONG ANSWERS," }
+  /^SATURATED / { printf " SATURATED %s,", substr($2, 1, length($2) - 1) }
   /^[1-9][0-9]* elections/ { printf " %s,", $0 }
   /^per request: / { printf " steal %s,", $(NF - 2) }
   /server CPU per / { printf " CPU %s", $(NF - 1) }

@@ -147,12 +147,13 @@ public final class BenchCommand implements Callable<Integer> {
     String uploads = uploadRegion == null ? farthestFirst.getFirst() : uploadRegion;
     String otherRegion =
         farthestFirst.stream().filter(name -> !name.equals(uploads)).findFirst().orElse(uploads);
+    SizeDistribution sizes = SizeDistribution.parse(size, maxSizeBytes);
     var plan =
         new LoadPlan(
             uploads,
             readRegion == null ? otherRegion : readRegion,
             rate,
-            SizeDistribution.parse(size, maxSizeBytes),
+            sizes,
             parseKeyPattern(),
             readFraction,
             listRate,
@@ -163,12 +164,15 @@ public final class BenchCommand implements Callable<Integer> {
             loadOptions.warmUp,
             loadOptions.duration,
             timeout,
-            loadOptions.threadCount);
+            loadOptions.resolveThreadCount(
+                Math.max(rate, spikeRate) * (1 + readFraction) + getRate + listRate,
+                sizes.estimateMeanSize()));
     Instant start =
         startEpochSecond == null
             ? Instant.now().plusMillis(200)
             : Instant.ofEpochSecond(startEpochSecond);
-    LoadReport report = LoadGenerator.run(target, plan, start);
+    LoadReport report =
+        LoadGenerator.run(target, plan, start, targetOptions.findSimulatorProcessDirectory());
     if (outputFile != null) {
       JSON.writeValue(outputFile.toFile(), report.toJson(/* withHistograms= */ true));
     }

@@ -25,6 +25,9 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true,
     description = "Offers open-loop reads of a fixed set of objects, and verifies the answers.")
 final class ReadCommand implements Runnable {
+  /** A page of 1,000 keys takes about as long to check as an object of this size. */
+  private static final long LIST_PAGE_COST_BYTES = 1_000_000;
+
   @Spec private CommandSpec spec;
   @Mixin private TargetOptions targetOptions;
   @Mixin private LoadOptions loadOptions;
@@ -79,7 +82,14 @@ final class ReadCommand implements Runnable {
                 rate,
                 loadOptions.warmUp,
                 loadOptions.duration,
-                loadOptions.threadCount));
+                loadOptions.resolveThreadCount(
+                    rate,
+                    switch (kind) {
+                      case GET -> sizeBytes;
+                      case HEAD -> 0;
+                      case LIST -> LIST_PAGE_COST_BYTES;
+                    })),
+            targetOptions.findSimulatorProcessDirectory());
     PrintWriter output = spec.commandLine().getOut();
     report.print(output);
     output.flush();

@@ -1,5 +1,6 @@
 package io.homeward.bench;
 
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,6 +84,19 @@ final class TargetOptions {
         bucket == null ? "clips" : bucket,
         regions,
         Optional.ofNullable(caCertificateFile));
+  }
+
+  /** Returns the directory under /proc of the local cluster's link simulator, if it has one. */
+  Optional<Path> findSimulatorProcessDirectory() {
+    if (endpoints != null) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          Path.of("/proc", Files.readString(directory.resolve("run/links.pid")).strip()));
+    } catch (IOException e) {
+      return Optional.empty();
+    }
   }
 
   private static String getVariable(String name) {

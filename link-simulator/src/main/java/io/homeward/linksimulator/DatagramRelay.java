@@ -1,5 +1,6 @@
 package io.homeward.linksimulator;
 
+import io.homeward.common.Scheduler;
 import io.homeward.rpc.link.LinkDatagramCodec;
 import io.homeward.rpc.link.LinkDatagramCodec.Header;
 import io.netty.buffer.ByteBuf;
@@ -12,9 +13,12 @@ import java.util.function.BiFunction;
 
 /** Forwards the datagrams of {@link LinkDatagramCodec} through the links' queues. */
 final class DatagramRelay extends SimpleChannelInboundHandler<DatagramPacket> {
+  private final Scheduler scheduler;
   private final BiFunction<String, String, LinkQueue> queuesByRegions;
 
-  DatagramRelay(BiFunction<String, String, LinkQueue> queuesByRegions) {
+  /** {@code scheduler} runs the socket. */
+  DatagramRelay(Scheduler scheduler, BiFunction<String, String, LinkQueue> queuesByRegions) {
+    this.scheduler = scheduler;
     this.queuesByRegions = queuesByRegions;
   }
 
@@ -34,9 +38,19 @@ final class DatagramRelay extends SimpleChannelInboundHandler<DatagramPacket> {
     queue.sendDatagram(
         header.sourceRpcPort(),
         payload,
-        bytes ->
-            context.writeAndFlush(
-                new DatagramPacket(forwarded.prependTo(bytes, context.alloc()), recipient)));
+        scheduler,
+        new Receiver() {
+          @Override
+          public void deliver(ByteBuf bytes) {
+            context.write(
+                new DatagramPacket(forwarded.prependTo(bytes, context.alloc()), recipient));
+          }
+
+          @Override
+          public void flush() {
+            context.flush();
+          }
+        });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.homeward.linksimulator;
 
+import io.homeward.common.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -7,22 +8,34 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** One direction of one connection: reads {@code source}, and writes {@code target} via a link. */
-final class Flow extends ChannelInboundHandlerAdapter {
+/**
+ * One direction of one connection: reads {@code source}, and writes {@code target} via a link. Both
+ * channels run on {@code scheduler}. The link takes segments on any thread, while it holds its
+ * lock.
+ */
+final class Flow extends ChannelInboundHandlerAdapter implements Receiver {
   private static final int MAX_BUFFERED_BYTES = 64 << 10;
 
+  private final Scheduler scheduler;
   private final Channel source;
   private final Channel target;
   private final LinkQueue link;
   private final LinkQueue endToEndLink;
   private final int machineId;
   private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>();
-  private int bufferedBytes;
+  private final AtomicInteger bufferedBytes = new AtomicInteger();
   private long lastArrivalNanos = Long.MIN_VALUE;
 
   private Flow(
-      Channel source, Channel target, LinkQueue link, LinkQueue endToEndLink, int machineId) {
+      Scheduler scheduler,
+      Channel source,
+      Channel target,
+      LinkQueue link,
+      LinkQueue endToEndLink,
+      int machineId) {
+    this.scheduler = scheduler;
     this.endToEndLink = endToEndLink;
     this.source = source;
     this.target = target;
@@ -35,13 +48,14 @@ final class Flow extends ChannelInboundHandlerAdapter {
    * endToEndLink} joins their origin and destination, and differs from {@code link} on a detour.
    */
   static void start(
+      Scheduler scheduler,
       Channel source,
       Channel target,
       LinkQueue link,
       LinkQueue endToEndLink,
       int machineId,
       ByteBuf firstBytes) {
-    var flow = new Flow(source, target, link, endToEndLink, machineId);
+    var flow = new Flow(scheduler, source, target, link, endToEndLink, machineId);
     target
         .pipeline()
         .addFirst(
@@ -53,7 +67,9 @@ final class Flow extends ChannelInboundHandlerAdapter {
             });
     source.pipeline().addLast(flow);
     flow.enqueue(firstBytes);
-    source.closeFuture().addListener(_ -> source.eventLoop().execute(flow::enqueueEnd));
+    source
+        .closeFuture()
+        .addListener(_ -> source.eventLoop().execute(() -> flow.offerBytes(Unpooled.EMPTY_BUFFER)));
   }
 
   @Override
@@ -64,6 +80,10 @@ final class Flow extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     context.close();
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
   }
 
   LinkQueue getEndToEndLink() {
@@ -92,12 +112,17 @@ final class Flow extends ChannelInboundHandlerAdapter {
     ByteBuf head = buffers.element();
     ByteBuf segment =
         head.readableBytes() <= maxBytes ? buffers.remove() : head.readRetainedSlice(maxBytes);
-    bufferedBytes -= segment.readableBytes();
-    updateReading();
+    int previousBytes = bufferedBytes.getAndAdd(-segment.readableBytes());
+    if (previousBytes >= MAX_BUFFERED_BYTES
+        && previousBytes - segment.readableBytes() < MAX_BUFFERED_BYTES) {
+      scheduler.execute(this::updateReading);
+    }
     return segment;
   }
 
-  void deliver(ByteBuf segment) {
+  /** An empty {@code segment} is the end of the stream. */
+  @Override
+  public void deliver(ByteBuf segment) {
     if (segment.isReadable()) {
       target.write(segment);
     } else {
@@ -105,28 +130,30 @@ final class Flow extends ChannelInboundHandlerAdapter {
     }
   }
 
-  void flush() {
+  @Override
+  public void flush() {
     target.flush();
   }
 
   private void enqueue(ByteBuf bytes) {
     if (bytes.isReadable()) {
-      buffers.add(bytes);
-      bufferedBytes += bytes.readableBytes();
-      link.offer(this);
+      offerBytes(bytes);
     } else {
       bytes.release();
     }
     updateReading();
   }
 
-  private void enqueueEnd() {
-    buffers.add(Unpooled.EMPTY_BUFFER);
-    link.offer(this);
+  private void offerBytes(ByteBuf bytes) {
+    synchronized (link) {
+      buffers.add(bytes);
+      bufferedBytes.addAndGet(bytes.readableBytes());
+      link.offer(this);
+    }
   }
 
   private void updateReading() {
     boolean isTargetReady = target.isWritable() || !target.isOpen();
-    source.config().setAutoRead(bufferedBytes < MAX_BUFFERED_BYTES && isTargetReady);
+    source.config().setAutoRead(bufferedBytes.get() < MAX_BUFFERED_BYTES && isTargetReady);
   }
 }

@@ -1,26 +1,24 @@
 package io.homeward.linksimulator;
 
-import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.linksimulator.LinkTable.Direction;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One direction of a link: a FIFO queue of 100 ms in front of a bandwidth cap and a delay, without
  * priorities. All machines share one queue, or each has its own. Where a router would drop packets
  * and TCP resend them, on a full queue or in a partition, the bytes wait in their sockets. A random
  * loss stalls its connection for a round trip. Datagrams are dropped in all three cases.
+ *
+ * <p>Any thread may call it. Its lock orders the departures, and also guards its flows' buffers.
  */
 final class LinkQueue {
   private static final long QUEUE_DEPTH_NANOS = Duration.ofMillis(100).toNanos();
@@ -30,18 +28,6 @@ final class LinkQueue {
 
   /** The loss rate of a queue that TCP keeps full. */
   private static final double OVERFLOW_LOSS_FRACTION = 0.1;
-
-  /** Bounds the wake-ups of a busy link. */
-  private static final long MIN_TIMER_NANOS = 200_000;
-
-  private sealed interface Cargo {}
-
-  /** An empty {@code bytes} is the end of the stream. */
-  private record Segment(Flow flow, ByteBuf bytes) implements Cargo {}
-
-  private record Datagram(ByteBuf bytes, Consumer<ByteBuf> receiver) implements Cargo {}
-
-  private record Arrival(long dueNanos, long sequence, Cargo cargo) {}
 
   /** The queue of one machine or of all, and the connections that wait for room in it. */
   private static final class Buffer {
@@ -53,36 +39,41 @@ final class LinkQueue {
   private final RandomGenerator random;
   private final MachineShares shares;
   private final Map<Integer, Buffer> buffers = new HashMap<>();
-  private final PriorityQueue<Arrival> arrivals =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Arrival::dueNanos).thenComparingLong(Arrival::sequence));
+  private final IdentityHashMap<Scheduler, DeliveryQueue> deliveryQueues = new IdentityHashMap<>();
+  private final DeadlineTimer admissionTimer;
 
-  /** Hops of detours between this direction's regions, which its partition holds back. */
+  /**
+   * Hops of detours between this direction's regions, which its partition holds back. It is its own
+   * lock, because other links add to it while they hold theirs.
+   */
   private final Set<Flow> suspendedFlows = new LinkedHashSet<>();
 
-  private Direction settings;
+  private volatile Direction settings;
   private PacketLoss loss;
-  private long nextSequence;
-  private long transferredBytes;
-  private @Nullable Cancellable timer;
-  private long timerNanos;
 
   LinkQueue(Scheduler scheduler, RandomGenerator random, Direction settings) {
     this.scheduler = scheduler;
     this.random = random;
     this.settings = settings;
+    admissionTimer = new DeadlineTimer(scheduler, this::admitWaitingFlows);
     shares = new MachineShares(scheduler.getNanoTime());
     loss = new PacketLoss(settings.resolveConditions(), random, scheduler.getNanoTime());
   }
 
   void configure(Direction newSettings) {
-    if (!newSettings.resolveConditions().equals(settings.resolveConditions())) {
-      loss = new PacketLoss(newSettings.resolveConditions(), random, scheduler.getNanoTime());
+    synchronized (this) {
+      if (!newSettings.resolveConditions().equals(settings.resolveConditions())) {
+        loss = new PacketLoss(newSettings.resolveConditions(), random, scheduler.getNanoTime());
+      }
+      settings = newSettings;
+      deliveryQueues.values().forEach(queue -> queue.setBlocked(newSettings.isBlocked()));
+      admitWaitingFlows();
     }
-    settings = newSettings;
-    advance();
-    List<Flow> flows = List.copyOf(suspendedFlows);
-    suspendedFlows.clear();
+    List<Flow> flows;
+    synchronized (suspendedFlows) {
+      flows = List.copyOf(suspendedFlows);
+      suspendedFlows.clear();
+    }
     flows.forEach(Flow::resume);
   }
 
@@ -90,18 +81,22 @@ final class LinkQueue {
     return Duration.ofNanos(settings.delayNanos());
   }
 
-  long getTransferredBytes() {
-    return transferredBytes;
+  synchronized long getTransferredBytes() {
+    return deliveryQueues.values().stream().mapToLong(DeliveryQueue::getDeliveredBytes).sum();
   }
 
   /** Notes that {@code flow} has bytes to send. */
-  void offer(Flow flow) {
+  synchronized void offer(Flow flow) {
     getBuffer(flow.getMachineId()).waitingFlows.add(flow);
-    advance();
+    admitWaitingFlows();
   }
 
-  /** Takes ownership of {@code bytes}, and passes them to {@code receiver} unless they are lost. */
-  void sendDatagram(int machineId, ByteBuf bytes, Consumer<ByteBuf> receiver) {
+  /**
+   * Takes ownership of {@code bytes}, and passes them to {@code receiver} on {@code
+   * receiverScheduler} unless they are lost.
+   */
+  synchronized void sendDatagram(
+      int machineId, ByteBuf bytes, Scheduler receiverScheduler, Receiver receiver) {
     long nowNanos = scheduler.getNanoTime();
     Buffer buffer = getBuffer(machineId);
     boolean isOverflowing =
@@ -117,8 +112,12 @@ final class LinkQueue {
       return;
     }
     long dueNanos = transmit(buffer, machineId, bytes.readableBytes(), nowNanos);
-    arrivals.add(new Arrival(dueNanos, nextSequence++, new Datagram(bytes, receiver)));
-    advance();
+    getDeliveryQueue(receiverScheduler).add(dueNanos, receiver, bytes, /* isDatagram= */ true);
+  }
+
+  /** Must not be called while the link is blocked, since a new queue starts unblocked. */
+  private DeliveryQueue getDeliveryQueue(Scheduler receiverScheduler) {
+    return deliveryQueues.computeIfAbsent(receiverScheduler, DeliveryQueue::new);
   }
 
   private Buffer getBuffer(int machineId) {
@@ -127,34 +126,28 @@ final class LinkQueue {
         _ -> new Buffer());
   }
 
-  private void advance() {
+  private synchronized void admitWaitingFlows() {
     if (settings.isBlocked()) {
-      arrivals.removeIf(LinkQueue::discardIfDatagram);
       return;
     }
     long nowNanos = scheduler.getNanoTime();
-    long nextNanos = Long.MAX_VALUE;
     for (Buffer buffer : buffers.values()) {
       admitSegments(buffer, nowNanos);
       if (!buffer.waitingFlows.isEmpty()) {
-        nextNanos = Math.min(nextNanos, buffer.idleNanos - QUEUE_DEPTH_NANOS);
+        admissionTimer.requestRun(buffer.idleNanos - QUEUE_DEPTH_NANOS, nowNanos);
       }
-    }
-    deliverArrivals(nowNanos);
-    if (!arrivals.isEmpty()) {
-      nextNanos = Math.min(nextNanos, arrivals.element().dueNanos());
-    }
-    if (nextNanos != Long.MAX_VALUE) {
-      armTimer(Math.max(nextNanos, nowNanos + MIN_TIMER_NANOS), nowNanos);
     }
   }
 
-  private static boolean discardIfDatagram(Arrival arrival) {
-    if (arrival.cargo() instanceof Datagram datagram) {
-      datagram.bytes().release();
-      return true;
+  /** Returns whether {@code flow} has to wait for the end of this direction's partition. */
+  private boolean suspendIfPartitioned(Flow flow) {
+    synchronized (suspendedFlows) {
+      boolean isPartitioned = settings.partitioned();
+      if (isPartitioned) {
+        suspendedFlows.add(flow);
+      }
+      return isPartitioned;
     }
-    return false;
   }
 
   private void admitSegments(Buffer buffer, long nowNanos) {
@@ -163,9 +156,7 @@ final class LinkQueue {
     while (!buffer.waitingFlows.isEmpty() && buffer.idleNanos < nowNanos + QUEUE_DEPTH_NANOS) {
       Flow flow = buffer.waitingFlows.iterator().next();
       buffer.waitingFlows.remove(flow);
-      LinkQueue endToEndLink = flow.getEndToEndLink();
-      if (endToEndLink.settings.partitioned()) {
-        endToEndLink.suspendedFlows.add(flow);
+      if (flow.getEndToEndLink().suspendIfPartitioned(flow)) {
         continue;
       }
       // A turn is counted in bytes, or a flow of small messages would get a smaller share.
@@ -176,8 +167,8 @@ final class LinkQueue {
         if (loss.isAnyLost(Math.ceilDiv(bytes.readableBytes(), PACKET_BYTES), nowNanos)) {
           dueNanos += loss.drawRetransmissionCount() * 2L * settings.delayNanos();
         }
-        arrivals.add(
-            new Arrival(flow.orderArrival(dueNanos), nextSequence++, new Segment(flow, bytes)));
+        getDeliveryQueue(flow.getScheduler())
+            .add(flow.orderArrival(dueNanos), flow, bytes, /* isDatagram= */ false);
       }
       if (flow.hasSegment()) {
         buffer.waitingFlows.add(flow);
@@ -194,40 +185,5 @@ final class LinkQueue {
     buffer.idleNanos =
         Math.max(buffer.idleNanos, nowNanos) + (long) (sizeBytes * 1e9 / bytesPerSecond);
     return buffer.idleNanos + settings.delayNanos();
-  }
-
-  private void deliverArrivals(long nowNanos) {
-    Set<Flow> writtenFlows = new LinkedHashSet<>();
-    while (!arrivals.isEmpty() && arrivals.element().dueNanos() <= nowNanos) {
-      switch (arrivals.remove().cargo()) {
-        case Segment(Flow flow, ByteBuf bytes) -> {
-          transferredBytes += bytes.readableBytes();
-          flow.deliver(bytes);
-          writtenFlows.add(flow);
-        }
-        case Datagram(ByteBuf bytes, Consumer<ByteBuf> receiver) -> {
-          transferredBytes += bytes.readableBytes();
-          receiver.accept(bytes);
-        }
-      }
-    }
-    writtenFlows.forEach(Flow::flush);
-  }
-
-  private void armTimer(long dueNanos, long nowNanos) {
-    if (timer != null) {
-      if (timerNanos <= dueNanos) {
-        return;
-      }
-      timer.cancel();
-    }
-    timerNanos = dueNanos;
-    timer =
-        scheduler.schedule(
-            Duration.ofNanos(dueNanos - nowNanos),
-            () -> {
-              timer = null;
-              advance();
-            });
   }
 }

@@ -2,6 +2,7 @@ package io.homeward.linksimulator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
 import io.homeward.common.Scheduler;
 import io.homeward.linksimulator.LinkTable.Direction;
@@ -18,6 +19,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.unix.UnixChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -27,11 +30,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A loopback proxy that stands for the links between the regions of a local cluster. Each
- * connection starts with a {@link LinkPreamble}, and each datagram with a header. One thread does
- * all the work.
+ * connection starts with a {@link LinkPreamble}, and each datagram with a header. The connections
+ * and the senders of datagrams are spread over several threads, which share each link's queue.
  */
 public final class LinkSimulator implements AutoCloseable {
   private static final int MAX_PREAMBLE_BYTES = 512;
@@ -42,24 +46,33 @@ public final class LinkSimulator implements AutoCloseable {
   private static final int DATAGRAM_RECEIVE_BUFFER_BYTES = 4 << 20;
   private static final int MAX_DATAGRAM_BYTES = 64 << 10;
 
+  /** Netty's default is one, which lets datagrams wait for a pass over all connections each. */
+  private static final int MAX_DATAGRAMS_PER_PASS = 256;
+
+  private static final int CORES_PER_THREAD = 4;
+  private static final int MAX_THREAD_COUNT = 6;
+
   private final LinkControl control;
-  private final EventLoops eventLoops = new EventLoops("link", 1);
-  private final Scheduler scheduler = eventLoops.getScheduler(0);
-  private final Map<String, LinkQueue> queues = new HashMap<>();
+  private final EventLoops eventLoops;
+  private final Map<String, LinkQueue> queues = new ConcurrentHashMap<>();
   private final Channel listener;
 
   /** Starts a simulator with the settings in {@code file}, which {@link LinkControl} writes. */
   public LinkSimulator(Path file) {
+    this(
+        file,
+        Math.clamp(
+            Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD, 1, MAX_THREAD_COUNT));
+  }
+
+  LinkSimulator(Path file, int threadCount) {
     control = new LinkControl(file);
-    scheduler.execute(this::reload);
-    new Bootstrap()
-        .group(eventLoops.getGroup())
-        .channel(EventLoops.getDatagramChannelClass())
-        .option(ChannelOption.SO_RCVBUF, DATAGRAM_RECEIVE_BUFFER_BYTES)
-        .option(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(MAX_DATAGRAM_BYTES))
-        .handler(new DatagramRelay(this::getQueue))
-        .bind(InetAddress.getLoopbackAddress(), control.read().port())
-        .syncUninterruptibly();
+    eventLoops = new EventLoops("link", threadCount);
+    reload();
+    int socketCount = Epoll.isAvailable() ? threadCount : 1;
+    for (int index = 0; index < socketCount; index++) {
+      bindDatagramSocket(eventLoops.getScheduler(index), socketCount > 1);
+    }
     listener =
         new ServerBootstrap()
             .group(eventLoops.getGroup())
@@ -90,11 +103,30 @@ public final class LinkSimulator implements AutoCloseable {
     eventLoops.close();
   }
 
-  private void reload() {
+  /** The kernel assigns each sender to one of the sockets of a port, so its order is kept. */
+  private void bindDatagramSocket(EventLoopScheduler scheduler, boolean isPortShared) {
+    new Bootstrap()
+        .group(scheduler.eventLoop())
+        .channel(EventLoops.getDatagramChannelClass())
+        .option(UnixChannelOption.SO_REUSEPORT, isPortShared ? true : null)
+        .option(ChannelOption.SO_RCVBUF, DATAGRAM_RECEIVE_BUFFER_BYTES)
+        .option(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new FixedRecvByteBufAllocator(MAX_DATAGRAM_BYTES)
+                .maxMessagesPerRead(MAX_DATAGRAMS_PER_PASS))
+        .handler(new DatagramRelay(scheduler, this::getQueue))
+        .bind(InetAddress.getLoopbackAddress(), control.read().port())
+        .syncUninterruptibly();
+  }
+
+  private synchronized void reload() {
     for (Direction direction : control.read().directions()) {
       queues
           .computeIfAbsent(
-              direction.getName(), _ -> new LinkQueue(scheduler, new SplittableRandom(), direction))
+              direction.getName(),
+              _ ->
+                  new LinkQueue(
+                      eventLoops.getScheduler(queues.size()), new SplittableRandom(), direction))
           .configure(direction);
     }
   }
@@ -124,13 +156,18 @@ public final class LinkSimulator implements AutoCloseable {
     ByteBuf firstBytes = input.readRetainedSlice(input.readableBytes());
     int sourcePort = LinkPreamble.getSourcePort((InetSocketAddress) client.remoteAddress());
     client.config().setAutoRead(false);
+    Scheduler scheduler =
+        eventLoops.getSchedulers().stream()
+            .filter(Scheduler::isCurrentThread)
+            .findFirst()
+            .orElseThrow();
     // The TCP handshake of a real connection takes one round trip.
     scheduler.schedule(
         forward.getDelay().plus(backward.getDelay()),
         () -> {
           ChannelFuture attempt =
               new Bootstrap()
-                  .group(eventLoops.getGroup())
+                  .group(client.eventLoop())
                   .channel(EventLoops.getSocketChannelClass())
                   .option(ChannelOption.AUTO_READ, false)
                   .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
@@ -140,8 +177,15 @@ public final class LinkSimulator implements AutoCloseable {
               _ -> {
                 if (attempt.isSuccess()) {
                   Flow.start(
-                      client, attempt.channel(), forward, endToEndForward, sourcePort, firstBytes);
+                      scheduler,
+                      client,
+                      attempt.channel(),
+                      forward,
+                      endToEndForward,
+                      sourcePort,
+                      firstBytes);
                   Flow.start(
+                      scheduler,
                       attempt.channel(),
                       client,
                       backward,

@@ -31,7 +31,14 @@ class LinkQueueTest {
 
   @Test
   void queuesDatagramsBehindTcp() {
-    Flow.start(new EmbeddedChannel(), new EmbeddedChannel(), queue, queue, 1, createBytes(30_000));
+    Flow.start(
+        scheduler,
+        new EmbeddedChannel(),
+        new EmbeddedChannel(),
+        queue,
+        queue,
+        1,
+        createBytes(30_000));
     sendDatagrams(1);
 
     assertThat(deliveries).containsExactly(new Delivery(0, 80));
@@ -57,7 +64,7 @@ class LinkQueueTest {
     configure(new LinkConditions(0.01, 0, false, false));
     var source = new EmbeddedChannel();
     var target = new EmbeddedChannel();
-    Flow.start(source, target, queue, queue, 1, Unpooled.EMPTY_BUFFER);
+    Flow.start(scheduler, source, target, queue, queue, 1, Unpooled.EMPTY_BUFFER);
     for (int millis = 0; millis < 3000; millis++) {
       if (millis < 2000) {
         source.writeInbound(Unpooled.copyInt(millis));
@@ -91,8 +98,10 @@ class LinkQueueTest {
   void givesEachBusyMachineItsOwnQueueAndAFairShare() {
     configure(new LinkConditions(0, 0, true, false));
     for (int millis = 0; millis < 2000; millis++) {
-      queue.sendDatagram(1, createBytes(BYTES_PER_MILLISECOND * 9 / 10), ByteBuf::release);
-      queue.sendDatagram(2, createBytes(BYTES_PER_MILLISECOND * 2 / 10), ByteBuf::release);
+      queue.sendDatagram(
+          1, createBytes(BYTES_PER_MILLISECOND * 9 / 10), scheduler, ByteBuf::release);
+      queue.sendDatagram(
+          2, createBytes(BYTES_PER_MILLISECOND * 2 / 10), scheduler, ByteBuf::release);
       scheduler.runFor(Duration.ofMillis(1));
     }
     sendDatagram(2, 2);
@@ -122,6 +131,7 @@ class LinkQueueTest {
     queue.sendDatagram(
         machineId,
         createBytes(10),
+        scheduler,
         _ ->
             deliveries.add(
                 new Delivery(sequence, (scheduler.getNanoTime() - sentNanos) / MILLISECOND)));

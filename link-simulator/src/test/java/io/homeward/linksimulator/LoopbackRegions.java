@@ -79,7 +79,7 @@ final class LoopbackRegions implements AutoCloseable, PeerDirectory {
     control.setLink("usw", "sin", roundTrip, bitsPerSecond);
     control.setLink("usw", "fra", roundTrip, bitsPerSecond);
     control.setLink("fra", "sin", roundTrip, bitsPerSecond);
-    simulator = new LinkSimulator(directory.resolve("links.json"));
+    simulator = new LinkSimulator(directory.resolve("links.json"), /* threadCount= */ 3);
     var authority = CertificateAuthority.create();
     for (int nodeId = 1; nodeId <= HOME_NODE_ID + forwarderCount; nodeId++) {
       String region = nodeId < HOME_NODE_ID ? "usw" : nodeId == HOME_NODE_ID ? "sin" : "fra";

@@ -29,11 +29,17 @@ final class Exchange {
   private int status;
   private String etag = "";
   private String versionId = "";
+  private long startNanos = System.nanoTime();
   private long lastByteSentNanos;
   private long firstByteNanos;
 
   Exchange(S3Request request) {
     this.request = request;
+  }
+
+  /** Notes that the request no longer waits in the client's queue. */
+  void recordDequeued() {
+    startNanos = System.nanoTime();
   }
 
   void start(Channel channel, HttpRequest head) {
@@ -109,6 +115,7 @@ final class Exchange {
             etag,
             versionId,
             text,
+            startNanos,
             isSent ? lastByteSentNanos : nowNanos,
             firstByteNanos,
             nowNanos));

@@ -8,8 +8,10 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.net.PercentEscaper;
 import io.homeward.bench.BenchTarget;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import java.time.Instant;
@@ -28,6 +30,9 @@ final class RequestSigner {
   private static final String PAYLOAD_HASH = "UNSIGNED-PAYLOAD";
   private static final String SIGNED_HEADERS = "host;x-amz-content-sha256;x-amz-date";
 
+  private static final HttpHeadersFactory HEADERS_FACTORY =
+      DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+
   private final BenchTarget target;
   private long epochSecond;
   private String timestamp = "";
@@ -42,9 +47,11 @@ final class RequestSigner {
     updateSigningKey();
     String path = "/" + target.bucket() + (request.key.isEmpty() ? "" : "/" + request.key);
     String query =
-        request.query.entrySet().stream()
-            .map(entry -> entry.getKey() + "=" + QUERY_ESCAPER.escape(entry.getValue()))
-            .collect(joining("&"));
+        request.query.isEmpty()
+            ? ""
+            : request.query.entrySet().stream()
+                .map(entry -> entry.getKey() + "=" + QUERY_ESCAPER.escape(entry.getValue()))
+                .collect(joining("&"));
     String tagging = request.headers.get("x-amz-tagging");
     String signedHeaders = tagging == null ? SIGNED_HEADERS : SIGNED_HEADERS + ";x-amz-tagging";
     String canonicalRequest =
@@ -68,7 +75,10 @@ final class RequestSigner {
             Hashing.sha256().hashString(canonicalRequest, UTF_8).toString());
     var head =
         new DefaultHttpRequest(
-            HttpVersion.HTTP_1_1, request.method, query.isEmpty() ? path : path + "?" + query);
+            HttpVersion.HTTP_1_1,
+            request.method,
+            query.isEmpty() ? path : path + "?" + query,
+            HEADERS_FACTORY);
     head.headers()
         .add(HttpHeaderNames.HOST, host)
         .add(HttpHeaderNames.CONTENT_LENGTH, request.contentLength)

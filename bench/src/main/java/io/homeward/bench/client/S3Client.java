@@ -172,6 +172,7 @@ public final class S3Client {
   private UnsentRequest takeUnsentRequest(URI endpoint) {
     Queue<UnsentRequest> queue = Objects.requireNonNull(unsentRequests.remove(endpoint));
     UnsentRequest unsent = queue.remove();
+    unsent.exchange().recordDequeued();
     if (!queue.isEmpty()) {
       unsentRequests.put(endpoint, queue);
     }

@@ -14,6 +14,7 @@ import javax.xml.stream.XMLStreamReader;
  * @param etag without quotes, or empty
  * @param versionId the header x-amz-version-id, or empty
  * @param body the text of a body that no verifier consumed, or the cause of a failure
+ * @param startNanos when the request got a connection, or began to open one
  * @param lastByteSentNanos when the socket accepted the request's last byte
  */
 public record S3Response(
@@ -21,6 +22,7 @@ public record S3Response(
     String etag,
     String versionId,
     String body,
+    long startNanos,
     long lastByteSentNanos,
     long firstByteNanos,
     long endNanos) {

@@ -9,6 +9,7 @@ import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -65,17 +66,19 @@ public final class DatasetReader {
   }
 
   /** Offers the load, and returns once every request has ended. */
-  public static LoadReport readDataset(BenchTarget target, Plan plan) {
-    try (var eventLoops = new EventLoops("read", plan.threadCount())) {
+  public static LoadReport readDataset(
+      BenchTarget target, Plan plan, Optional<Path> simulatorProcessDirectory) {
+    try (var eventLoops = new EventLoops(ToolReport.GENERATOR_THREAD_NAME, plan.threadCount())) {
       List<DatasetReader> readers =
           eventLoops.getSchedulers().stream()
               .map(scheduler -> new DatasetReader(target, plan, scheduler))
               .toList();
       readers.forEach(reader -> reader.scheduler.execute(reader::startArrivals));
-      return readers.stream()
-          .map(reader -> reader.result.join())
-          .reduce(LoadReport::add)
-          .orElseThrow();
+      return LoadReport.awaitSum(
+          readers.stream().map(reader -> reader.result).toList(),
+          simulatorProcessDirectory,
+          System.nanoTime() + plan.warmUp().toNanos(),
+          plan.duration());
     }
   }
 
@@ -150,6 +153,7 @@ public final class DatasetReader {
       report.recordWrongAnswer(plan.kind() + " missed or damaged an object of the dataset");
     }
     if (dueNanos >= measureNanos) {
+      report.getTools().recordLag(response.startNanos() - dueNanos);
       report.recordResponse(operationName, response, response.endNanos() - dueNanos);
       if (plan.kind() == ReadKind.GET && response.isSuccess()) {
         report.recordResponse("get_first_byte", response, response.firstByteNanos() - dueNanos);

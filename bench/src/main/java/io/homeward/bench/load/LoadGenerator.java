@@ -10,12 +10,14 @@ import io.homeward.common.EventLoopScheduler;
 import io.homeward.common.EventLoops;
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -69,9 +71,10 @@ public final class LoadGenerator {
   }
 
   /** Offers the load from {@code start}, and returns once every request has ended. */
-  public static LoadReport run(BenchTarget target, LoadPlan plan, Instant start) {
+  public static LoadReport run(
+      BenchTarget target, LoadPlan plan, Instant start, Optional<Path> simulatorProcessDirectory) {
     target.getRegion(plan.readRegion());
-    try (var eventLoops = new EventLoops("load", plan.threadCount())) {
+    try (var eventLoops = new EventLoops(ToolReport.GENERATOR_THREAD_NAME, plan.threadCount())) {
       long startNanos =
           System.nanoTime() + Math.max(0, Duration.between(Instant.now(), start).toNanos());
       List<LoadGenerator> generators =
@@ -79,10 +82,11 @@ public final class LoadGenerator {
               .map(scheduler -> new LoadGenerator(target, plan, scheduler, startNanos))
               .toList();
       generators.forEach(generator -> generator.scheduler.execute(generator::start));
-      return generators.stream()
-          .map(generator -> generator.result.join())
-          .reduce(LoadReport::add)
-          .orElseThrow();
+      return LoadReport.awaitSum(
+          generators.stream().map(generator -> generator.result).toList(),
+          simulatorProcessDirectory,
+          startNanos + plan.warmUp().toNanos(),
+          plan.duration());
     }
   }
 
@@ -122,6 +126,7 @@ public final class LoadGenerator {
         S3Request.createPut(key, content),
         response -> {
           if (attemptDueNanos >= measureNanos) {
+            report.getTools().recordLag(response.startNanos() - attemptDueNanos);
             report.recordUploadAttempt(
                 (response.endNanos() - measureNanos) / 1_000_000_000,
                 response,

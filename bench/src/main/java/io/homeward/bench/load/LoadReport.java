@@ -6,8 +6,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.homeward.bench.client.S3Response;
 import io.homeward.common.Units;
 import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** The results of the measured interval. Reports of threads and of machines add up. */
 public final class LoadReport {
@@ -20,6 +25,7 @@ public final class LoadReport {
   private final Map<String, LatencyRecord> latencies = new TreeMap<>();
   private final Map<String, Long> errorCounts = new TreeMap<>();
   private final Timeline uploadTimeline = new Timeline();
+  private final ToolReport tools = new ToolReport();
   private long uploadCount;
   private long uploadedBytes;
 
@@ -42,11 +48,16 @@ public final class LoadReport {
     report.uploadedBytes = json.required("uploaded_bytes").asLong();
     report.wrongAnswerCount = json.required("wrong_answer_count").asLong();
     report.uploadTimeline.readState(json.path("upload_timeline"));
+    report.tools.readState(json.path("tools"));
     json.required("errors")
         .forEachEntry((cause, count) -> report.errorCounts.put(cause, count.asLong()));
     json.required("operations")
         .forEachEntry((name, state) -> report.latencies.put(name, LatencyRecord.readState(state)));
     return report;
+  }
+
+  ToolReport getTools() {
+    return tools;
   }
 
   void recordResponse(String operation, S3Response response, long latencyNanos) {
@@ -90,11 +101,29 @@ public final class LoadReport {
     return uploadCount;
   }
 
+  /**
+   * Returns the sum of the threads' {@code results}. It samples the tools' threads meanwhile, for
+   * {@code duration} from {@code measureNanos}.
+   */
+  static LoadReport awaitSum(
+      List<CompletableFuture<LoadReport>> results,
+      Optional<Path> simulatorProcessDirectory,
+      long measureNanos,
+      Duration duration) {
+    var sampled = new ToolReport();
+    sampled.sampleThreads(simulatorProcessDirectory, measureNanos, duration, results.getFirst());
+    LoadReport sum =
+        results.stream().map(CompletableFuture::join).reduce(LoadReport::add).orElseThrow();
+    sum.tools.add(sampled);
+    return sum;
+  }
+
   /** Adds a report of the same interval, and returns this one. */
   public LoadReport add(LoadReport other) {
     other.latencies.forEach((name, record) -> getLatencies(name).add(record));
     other.errorCounts.forEach((cause, count) -> errorCounts.merge(cause, count, Long::sum));
     uploadTimeline.add(other.uploadTimeline);
+    tools.add(other.tools);
     totalUploadCount += other.totalUploadCount;
     uploadCount += other.uploadCount;
     uploadedBytes += other.uploadedBytes;
@@ -126,6 +155,7 @@ public final class LoadReport {
                 record.getPercentileMillis(100),
                 record.getPercentileMillis(99) - roundTripMillis));
     errorCounts.forEach((cause, count) -> output.println(count + " x " + cause));
+    tools.print(output);
     output.println(toJson(/* withHistograms= */ false));
   }
 
@@ -144,6 +174,7 @@ public final class LoadReport {
     if (withHistograms) {
       uploadTimeline.writeState(json.putArray("upload_timeline"));
     }
+    tools.writeState(json.putObject("tools"), withHistograms);
     ObjectNode operations = json.putObject("operations");
     latencies.forEach(
         (name, record) -> {

@@ -3,12 +3,19 @@ package io.homeward.bench.load;
 import io.homeward.bench.client.Content;
 import io.homeward.common.Units;
 import java.util.Locale;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 
 /** Draws object sizes in bytes. */
 @FunctionalInterface
 public interface SizeDistribution {
   long drawSize(RandomGenerator random);
+
+  default double estimateMeanSize() {
+    var random = new SplittableRandom(1);
+    return LongStream.generate(() -> drawSize(random)).limit(10_000).average().orElseThrow();
+  }
 
   /**
    * Parses a fixed size, {@code peak} (mostly thumbnails, mean 52 KB) or {@code daily} (mean 750

@@ -27,10 +27,10 @@ class LoadStatisticsTest {
     var fast = new LoadReport(10, 180);
     var failing = new LoadReport(10, 180);
     for (int i = 0; i < 995; i++) {
-      fast.recordResponse("put", new S3Response(200, "", "", "", 0, 0, 0), 190_000_000);
+      fast.recordResponse("put", new S3Response(200, "", "", "", 0, 0, 0, 0), 190_000_000);
     }
     for (int i = 0; i < 5; i++) {
-      failing.recordResponse("put", new S3Response(503, "", "", "", 0, 0, 0), 1);
+      failing.recordResponse("put", new S3Response(503, "", "", "", 0, 0, 0, 0), 1);
     }
 
     JsonNode put =
