@@ -58,12 +58,12 @@ public final class S3Client {
    * are in use, Linux searches for milliseconds in each connect. A thread that did nothing else
    * would read no response, and so need ever more connections.
    */
-  private static final int CONNECT_TIME_FACTOR = 8;
+  private static final int CONNECT_TIME_FACTOR = 3;
 
   /** Stays below that half on machines with only 16,384 ephemeral ports. */
   private static final int MAX_ENDPOINT_CONNECTION_COUNT = 7500;
 
-  private static final long CONNECT_BURST_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long CONNECT_BURST_NANOS = Duration.ofMillis(75).toNanos();
 
   /** A longer call has loaded classes or was descheduled. */
   private static final long MAX_CONNECT_COST_NANOS = Duration.ofMillis(5).toNanos();
