@@ -8,6 +8,4 @@ Found by an independent test, by a model that wrote none of the code.
 
 **Fix.** Both do now, so nginx stores no such plaintext, and other caches keep it apart by key.
 
-**Remains.** The ETag of such an object is its plaintext's MD5, unlike Amazon's.
-
 **Tests.** `ReadTest.aSharedCacheKeepsAnObjectApartByItsCustomerKey`.

@@ -18,5 +18,10 @@ was running is sent home after its last byte. The command fails if a shard of th
 
 **Test.** `LateSettingsSimulationTest.shipsHomeFirst`.
 
-**What remains.** Objects and parts that committed earlier go home in the background, so a later completion can include
-a part that is still nearby.
+## A completion with earlier parts
+
+An independent review by a model noted that a later completion could include a part that was still nearby, so the object was acknowledged and
+lost with that region. From feature version 5 on, the completion's durability check also requires every part to be home. The shard moves
+their extents to the front of the backlog, and the gateway waits as for a repair. So such a completion takes as long as that copy, and gets 503 after 45 s.
+
+**Test.** `LateSettingsSimulationTest.shipsEarlierPartsHomeBeforeTheirCompletion`.

@@ -69,3 +69,15 @@ The repeated check is gone, and from feature version 4 CreateBucket no longer wa
 
 **Cost.** A path-style deployment under a DNS name, with plain HTTP or behind a proxy that terminates TLS, must add that name
 to `s3.domains` before the upgrade. Otherwise every request gets 400, with the entry to add.
+
+## A certificate for one bucket
+
+With a certificate for only `<bucket>.<domain>`, a virtual-hosted request still reached the bucket that its path named. The certificate now excuses
+no host that starts with an existing bucket in which the caller has a grant, or which has a policy if the caller is anonymous.
+Ignoring the certificate altogether would have stopped every documented deployment at the upgrade.
+
+**Test.** The last case of `TlsTest.acceptsPathStyleOnHostThatCertificateListsLiterally`.
+
+**Cost.** A path-style endpoint `media.example.com` needs an entry in `s3.domains` for the users of a bucket `media`.
+
+**What remains.** A certificate for only a bucket that does not exist, or in which the caller has no grant. No request tells that from a path-style endpoint.

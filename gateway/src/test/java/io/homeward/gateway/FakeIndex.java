@@ -132,15 +132,20 @@ final class FakeIndex implements IndexClient {
       throw new IndexException(IndexStatus.INDEX_STATUS_VERSION_CHANGED, "");
     }
     var result = LookupResult.newBuilder().setInfo(object.getInfo());
-    if (request.getIncludesSecrets() && object.hasSecret()) {
-      result.addAllSecretRanges(
-          partSecretsByKey.getOrDefault(request.getKey(), List.of(createSecretRange(object, 0))));
-    }
     var cursor = new FragmentCursor(object.getFragmentsList());
     cursor.takeBytes(request.getRange().getOffset());
     cursor.takeBytes(request.hasRange() ? request.getRange().getLength() : Long.MAX_VALUE).stream()
         .limit(maxFragmentsPerLookup)
         .forEach(result::addFragments);
+    if (request.getIncludesSecrets() && object.hasSecret()) {
+      long endOffset =
+          request.getRange().getOffset() + FragmentCursor.sumLengths(result.getFragmentsList());
+      partSecretsByKey
+          .getOrDefault(request.getKey(), List.of(createSecretRange(object, 0)))
+          .stream()
+          .filter(range -> range.getOffset() < endOffset)
+          .forEach(result::addSecretRanges);
+    }
     result.getFragmentsList().stream()
         .map(Fragment::getExtentId)
         .distinct()

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.homeward.cluster.testing.InMemoryClusterHealth;
 import io.homeward.cluster.testing.InMemoryClusterView;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.DiskUsage;
 import io.homeward.cluster.view.NodeHealth;
 import io.homeward.cluster.view.NodeHealth.Liveness;
@@ -58,6 +59,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * One gateway in {@code usw}, with real storage nodes and a fake index, in virtual time. Nodes 1 to
@@ -88,6 +90,18 @@ final class GatewayFixture {
   }
 
   GatewayFixture(GatewaySettings settings, MemoryBudgets memory, long seed) {
+    this(
+        settings,
+        memory,
+        seed,
+        view -> new ContentKeys(view, /* encryptsByDefault= */ true, MasterKeys.NONE));
+  }
+
+  GatewayFixture(
+      GatewaySettings settings,
+      MemoryBudgets memory,
+      long seed,
+      Function<ClusterView, ContentKeys> createKeys) {
     random = new Random(seed);
     network = new SimulatedNetwork(scheduler, random);
     network.setDelay((from, to) -> Duration.ofMillis(isHome(from) == isHome(to) ? 1 : 90));
@@ -126,7 +140,7 @@ final class GatewayFixture {
                   meters,
                   linkState,
                   memory,
-                  new ContentKeys(view, /* encryptsByDefault= */ true, MasterKeys.NONE));
+                  createKeys.apply(view));
           gateways.add(
               new Gateway(
                   sharedWriteLoad,

@@ -178,14 +178,16 @@ class RepairTest {
     assertThat(
             cluster
                 .scheduler
-                .await(writer.catalog.checkRedundancy(fragments, List.of()))
+                .await(
+                    writer.catalog.checkRedundancy(fragments, List.of(), /* requiresHome= */ false))
                 .isSufficient())
         .isFalse();
     cluster.runForSeconds(1);
     assertThat(
             cluster
                 .scheduler
-                .await(writer.catalog.checkRedundancy(fragments, List.of()))
+                .await(
+                    writer.catalog.checkRedundancy(fragments, List.of(), /* requiresHome= */ false))
                 .isSufficient())
         .isTrue();
   }

@@ -65,4 +65,11 @@ record SimulatedRouter(
   public CompletableFuture<List<ByteRange>> listOwnedRanges(int shardId, long extentId) {
     return completedFuture(ownedRanges.apply(shardId, extentId));
   }
+
+  @Override
+  public CompletableFuture<List<ByteRange>> listUnreleasedRanges(int shardId, long extentId) {
+    return isFencingPossible.getAsBoolean()
+        ? listOwnedRanges(shardId, extentId)
+        : failedFuture(new IllegalStateException("The shard is unavailable"));
+  }
 }

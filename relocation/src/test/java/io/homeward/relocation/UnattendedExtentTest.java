@@ -9,6 +9,8 @@ import io.homeward.protocol.storage.Layout;
 import io.homeward.storage.Placements;
 import io.homeward.storage.testing.InMemoryDisk;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,6 +101,53 @@ class UnattendedExtentTest {
     assertThat(cluster.getRow(extentId).getSealed()).isFalse();
     assertThat(cluster.getNodeIds(extentId)).contains(4, 5);
     writer.assertReadable(READER_NODE_ID, extentId, 0, EXTENT_BYTES);
+  }
+
+  /** The append past the committed bytes has reached only node 1. */
+  private long writeExtentWithUnevenTail() {
+    long extentId = writeCommittedExtent(Placements.REPLICATED, 1, 2, 3);
+    Map<Integer, InMemoryDisk> disks = new TreeMap<>();
+    List.of(2, 3).forEach(id -> disks.put(id, cluster.getDisk(id).takeSnapshot(cluster.scheduler)));
+    writer.appendBytes(extentId, EXTENT_BYTES);
+    disks.forEach((id, disk) -> cluster.start(id, disk, CAPACITY_BYTES));
+    return extentId;
+  }
+
+  @Test
+  void keepsTheSessionAndTheReplicasThatLackOnlyAnUncommittedAppend() {
+    long extentId = writeExtentWithUnevenTail();
+    setCutOff(true);
+
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getRow(extentId).getDamagedReplicaIdsList()).isEmpty();
+    assertThat(cluster.getRow(extentId).getSealed()).isFalse();
+  }
+
+  @Test
+  void marksNoReplicaThatLacksOnlyAnUncommittedAppendWhileAShardBlocksTheRecovery() {
+    long extentId = writeExtentWithUnevenTail();
+    cluster.isFencingPossible = false;
+    cluster.kill(20);
+
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getRow(extentId).getSealed()).isFalse();
+    assertThat(cluster.getRow(extentId).getDamagedReplicaIdsList()).isEmpty();
+  }
+
+  @Test
+  void copiesAnExtentWithShortReplicasWhileAShardBlocksTheRecovery() {
+    long extentId = writeExtentWithUnevenTail();
+    cluster.ownedFragments.add(
+        SimulatedWriter.createFragment(extentId, EXTENT_BYTES, EXTENT_BYTES));
+    cluster.isFencingPossible = false;
+    cluster.kill(20);
+
+    cluster.runForSeconds(30);
+    cluster.kill(1);
+
+    writer.assertReadable(READER_NODE_ID, extentId, 0, 2 * EXTENT_BYTES);
   }
 
   @Test

@@ -318,4 +318,29 @@ class SdkTest {
   private void putText(String key, String text) {
     client.putObject(request -> request.bucket(BUCKET).key(key), RequestBody.fromString(text));
   }
+
+  @Test
+  void uploadsPartsUnderAKeyThatXmlCannotHold() {
+    String key = "a\u0001b";
+    String uploadId = client.createMultipartUpload(each -> each.bucket(BUCKET).key(key)).uploadId();
+    String entityTag =
+        client
+            .uploadPart(
+                each -> each.bucket(BUCKET).key(key).uploadId(uploadId).partNumber(1),
+                RequestBody.fromString("clip"))
+            .eTag();
+
+    assertThat(client.listParts(each -> each.bucket(BUCKET).key(key).uploadId(uploadId)).parts())
+        .hasSize(1);
+    client.completeMultipartUpload(
+        each ->
+            each.bucket(BUCKET)
+                .key(key)
+                .uploadId(uploadId)
+                .multipartUpload(
+                    upload -> upload.parts(part -> part.partNumber(1).eTag(entityTag))));
+
+    assertThat(client.getObjectAsBytes(each -> each.bucket(BUCKET).key(key)).asUtf8String())
+        .isEqualTo("clip");
+  }
 }

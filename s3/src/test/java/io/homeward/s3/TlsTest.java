@@ -86,18 +86,18 @@ class TlsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "clips.unlisted.test, 200",
-    "*.unlisted.test, 400",
-    "clips.unlisted.test unlisted.test, 400"
+    "upload.unlisted.test, upload.unlisted.test, 200",
+    "upload.unlisted.test, *.unlisted.test, 400",
+    "upload.unlisted.test, upload.unlisted.test unlisted.test, 400",
+    TestServer.BUCKET + ".unlisted.test, " + TestServer.BUCKET + ".unlisted.test, 400"
   })
-  void acceptsPathStyleOnHostThatCertificateListsLiterally(String certificateNames, int status)
-      throws Exception {
+  void acceptsPathStyleOnHostThatCertificateListsLiterally(
+      String host, String certificateNames, int status) throws Exception {
     int port = bindTls(authority.issueServerCertificate(List.of(certificateNames.split(" "))));
     try (SSLSocket socket = connectTls(port)) {
       socket
           .getOutputStream()
-          .write(
-              server.createRequest("GET", "/").setHeader("host", "clips.unlisted.test").encode());
+          .write(server.createRequest("GET", "/").setHeader("host", host).encode());
 
       assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
           .isEqualTo("HTTP/1.1 " + status);

@@ -12,14 +12,12 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedMap;
 
 /** Imports index replicas from copies of other nodes' data directories into a stopped node. */
 public final class IndexImport {
   private IndexImport() {}
 
-  /** Returns the source of each imported replica, by group id. */
-  public static SortedMap<Integer, Path> importReplicas(NodeConfig config, List<Path> sources)
+  public static ReplicaImporter.Result importReplicas(NodeConfig config, List<Path> sources)
       throws IOException {
     checkArgument(
         config.hasRole(NodeRole.INDEX), "node=%s lacks the index role", config.node().name());

@@ -38,7 +38,7 @@ class IndexImportTest {
   void importsADivergedCopyThatHasBeenMoved() throws IOException {
     Path copy = Files.move(createDivergedCopy(7), root.resolve("moved"));
 
-    assertThat(IndexImport.importReplicas(createConfig(), List.of(copy)))
+    assertThat(IndexImport.importReplicas(createConfig(), List.of(copy)).sourcesByGroupId())
         .containsOnlyKeys(GROUP_ID);
   }
 

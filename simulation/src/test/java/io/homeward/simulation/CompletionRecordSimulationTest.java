@@ -51,7 +51,6 @@ class CompletionRecordSimulationTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "a row has the tag of the erased object")
   void erasesTheTagsOfADeletedObject() {
     eraseObject();
 
@@ -61,7 +60,6 @@ class CompletionRecordSimulationTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "a row has the digest of the erased object")
   void erasesTheDigestOfADeletedObject() {
     ByteString digest = completedObject.getMd5();
     assertThat(digest).isNotEmpty();

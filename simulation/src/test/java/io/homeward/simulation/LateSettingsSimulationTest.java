@@ -17,10 +17,13 @@ import io.homeward.protocol.index.Requester;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.protocol.object.Checksum;
+import io.homeward.protocol.object.CompletedPart;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.PartInfo;
+import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
+import io.homeward.protocol.storage.ReadRequest;
 import io.homeward.testkit.SimulatedNetwork.Message;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -103,6 +106,38 @@ class LateSettingsSimulationTest {
 
     cluster.await(putObject(client.createAccess().withEncryption(encryption), 3_000_000));
     cluster.listNodes(SimulatedCluster.NEARBY_REGION).forEach(SimulatedNode::crash);
+
+    CheckedClient reader =
+        cluster.await(
+            CheckedClient.connect(
+                cluster, cluster.listProcesses().getFirst(), TestMaps.BUCKET_NAME));
+    cluster.await(reader.readObject("key", new ByteSelection.All()));
+  }
+
+  @Test
+  void shipsEarlierPartsHomeBeforeTheirCompletion() {
+    isMapHeldBack = false;
+    ClientWrite write = cluster.histories.startWrite(3_000_000);
+    var upload = UploadInfo.newBuilder().setKey("key").setMetadata(write.createMetadata()).build();
+    String uploadId =
+        cluster.await(client.getStore().createUpload(client.createAccess(), upload)).getUploadId();
+    // The copy home starts only well after the completion has arrived.
+    long copyNanos = cluster.timeline.getNanoTime() + Duration.ofSeconds(15).toNanos();
+    cluster.dropRules.add(
+        message ->
+            message.body() instanceof ReadRequest && cluster.timeline.getNanoTime() < copyNanos);
+    PartInfo part = cluster.await(client.putPart("key", uploadId, 1, write.createContent()));
+    cluster.await(
+        cluster.listProcesses().getFirst().buckets().setShipHomeFirst(TestMaps.BUCKET_NAME, true));
+    UploadCompletion completion =
+        UploadCompletion.newBuilder()
+            .setUploadId(uploadId)
+            .addParts(CompletedPart.newBuilder().setPartNumber(1).setMd5(part.getMd5()))
+            .build();
+
+    cluster.await(client.getStore().completeUpload(client.createAccess(), "key", completion));
+    cluster.listNodes(SimulatedCluster.NEARBY_REGION).forEach(SimulatedNode::crash);
+    cluster.dropRules.clear();
 
     CheckedClient reader =
         cluster.await(

@@ -79,18 +79,18 @@ public final class ShardCommands {
 
     @Override
     public Integer call() throws IOException {
-      Map<Integer, Path> sourcesByGroupId =
-          IndexImport.importReplicas(configOption.readConfig(), sourceDirectories);
-      if (sourcesByGroupId.isEmpty()) {
+      var result = IndexImport.importReplicas(configOption.readConfig(), sourceDirectories);
+      Map<Integer, Path> sourcesByGroupId = result.sourcesByGroupId();
+      if (sourcesByGroupId.isEmpty() && result.omissions().isEmpty()) {
         spec.commandLine()
             .getOut()
-            .printf(
-                "%s hold no intact replica that is later than this node's.%n", sourceDirectories);
+            .printf("%s hold no replica that is later than this node's.%n", sourceDirectories);
       }
       sourcesByGroupId.forEach(
           (groupId, source) ->
               spec.commandLine().getOut().printf("Imported shard %d from %s.%n", groupId, source));
-      return 0;
+      result.omissions().forEach(spec.commandLine().getErr()::println);
+      return result.omissions().isEmpty() ? 0 : 1;
     }
   }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -27,7 +28,16 @@ public final class ReplicaImporter {
     System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
   }
 
+  /**
+   * The outcome of an import.
+   *
+   * @param sourcesByGroupId the source of each imported replica
+   * @param omissions describes each replica that may have later commits, but was not imported
+   */
+  public record Result(SortedMap<Integer, Path> sourcesByGroupId, List<String> omissions) {}
+
   private final NodeDisk target;
+  private final List<String> omissions = new ArrayList<>();
   private final SortedMap<Integer, LogId> lastIdsByGroupId = new TreeMap<>();
   private final SortedMap<Integer, Path> sourcesByGroupId = new TreeMap<>();
 
@@ -39,10 +49,8 @@ public final class ReplicaImporter {
    * Imports the best intact replica in {@code sources} of each group of which {@code directory} has
    * no history, or a shorter one from a backup. It only reads {@code sources}, and may be repeated
    * after a failure.
-   *
-   * @return the source of each imported replica, by group id
    */
-  public static SortedMap<Integer, Path> importReplicas(
+  public static Result importReplicas(
       Path directory, ConsensusSettings settings, List<Path> sources) throws IOException {
     for (Path source : sources) {
       Path logDirectory = source.resolve(Quarantine.CURRENT_LOG_NAME);
@@ -71,7 +79,7 @@ public final class ReplicaImporter {
       for (int groupId : importer.sourcesByGroupId.keySet()) {
         new Quarantine(target.getGroupDirectory(groupId)).deleteMarker();
       }
-      return importer.sourcesByGroupId;
+      return new Result(importer.sourcesByGroupId, importer.omissions);
     } finally {
       Directories.deleteIfExists(staging);
     }
@@ -105,22 +113,31 @@ public final class ReplicaImporter {
   }
 
   private void importIfBetter(Path source, NodeDisk staged, int groupId) throws IOException {
+    GroupDisk candidate = staged.openGroup(groupId, _ -> {});
+    candidate.diagnoseFailure();
+    if (candidate.isDamaged()) {
+      addOmission(source, groupId, "it is damaged: " + candidate.findUnrepairedDamage().orElse(""));
+      return;
+    }
     GroupDisk own = target.openGroup(groupId, _ -> {});
+    LogSummary history = own.readSummary();
+    LogId lastId = candidate.readSummary().lastId();
+    if (lastId.compareTo(lastIdsByGroupId.getOrDefault(groupId, history.lastId())) <= 0) {
+      return;
+    }
     if (!own.findUnrepairedDamage().map(INTERRUPTION_CAUSE::equals).orElse(true)) {
+      addOmission(source, groupId, "this node's replica is damaged; import into another node");
       return;
     }
     // Every commit is on three disks, so two restored voters can both lack one.
-    LogSummary history = own.readSummary();
     if (history.lastId().getIndex() > 0
         && !target
             .getCopyDetector()
             .isPossiblyOld(groupId, Members.fromPeerIds(history.voters()))) {
-      return;
-    }
-    GroupDisk candidate = staged.openGroup(groupId, _ -> {});
-    candidate.diagnoseFailure();
-    LogId lastId = candidate.readSummary().lastId();
-    if (lastId.compareTo(lastIdsByGroupId.getOrDefault(groupId, history.lastId())) <= 0) {
+      addOmission(
+          source,
+          groupId,
+          "this node's replica is older, but no copy. If it was restored, run `shard mark-restored`");
       return;
     }
     Path groupDirectory = target.getGroupDirectory(groupId);
@@ -133,5 +150,9 @@ public final class ReplicaImporter {
         .copyEntries(Quarantine.CURRENT_LOG_NAME, groupId, target.getLogOpener().openLog());
     lastIdsByGroupId.put(groupId, lastId);
     sourcesByGroupId.put(groupId, source);
+  }
+
+  private void addOmission(Path source, int groupId, String reason) {
+    omissions.add("Shard %d of %s was not imported, because %s".formatted(groupId, source, reason));
   }
 }

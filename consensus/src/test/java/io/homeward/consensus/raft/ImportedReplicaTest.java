@@ -8,6 +8,7 @@ import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.disk.CopyDetector;
+import io.homeward.consensus.disk.FileDamage;
 import io.homeward.consensus.disk.ReplicaImporter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,10 +72,13 @@ class ImportedReplicaTest {
       Path target = cluster.getDirectory(4);
       assertThat(ReplicaImporter.importReplicas(target, ConsensusSettings.DEFAULTS, sources))
           .as("import into a node that was not restored")
-          .isEmpty();
+          .satisfies(result -> assertThat(result.sourcesByGroupId()).isEmpty())
+          .satisfies(result -> assertThat(result.omissions()).hasSize(3));
 
       CopyDetector.markRestored(target);
-      assertThat(ReplicaImporter.importReplicas(target, ConsensusSettings.DEFAULTS, sources))
+      assertThat(
+              ReplicaImporter.importReplicas(target, ConsensusSettings.DEFAULTS, sources)
+                  .sourcesByGroupId())
           .containsOnlyKeys(7);
 
       cluster.setPlacement(nodeIds);
@@ -85,6 +89,36 @@ class ImportedReplicaTest {
       cluster.callLeader(group -> group.setVoters(nodeIds));
       cluster.awaitVoters(nodeIds);
       cluster.assertConsistent(nodeIds);
+    }
+  }
+
+  @Test
+  void reportsADamagedSourceAndImportsTheOthers(@TempDir Path directory) throws IOException {
+    try (var cluster = new RaftTestCluster(directory)) {
+      cluster.createGroup();
+      cluster.writeValues(400);
+      awaitWithTimeout()
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.getDirectory(3).resolve("group-7/snapshots"))
+                      .isDirectoryContaining("glob:**/snapshot_*"));
+      RaftTestCluster.FIVE_NODES.forEach(cluster::stopNode);
+      for (Path table :
+          FileDamage.listFiles(cluster.getDirectory(3), "group-7/snapshots/.*[.]sst")) {
+        FileDamage.flipBit(table, 10);
+      }
+
+      ReplicaImporter.Result result =
+          ReplicaImporter.importReplicas(
+              cluster.getDirectory(8),
+              ConsensusSettings.DEFAULTS,
+              List.of(cluster.getDirectory(3), cluster.getDirectory(1)));
+
+      assertThat(result.sourcesByGroupId()).isEqualTo(Map.of(7, cluster.getDirectory(1)));
+      assertThat(result.omissions())
+          .singleElement()
+          .asString()
+          .contains(cluster.getDirectory(3).toString(), "damaged");
     }
   }
 
@@ -123,8 +157,9 @@ class ImportedReplicaTest {
 
   private static Map<Integer, Path> importReplicas(RaftTestCluster cluster) throws IOException {
     return ReplicaImporter.importReplicas(
-        cluster.getDirectory(8),
-        ConsensusSettings.DEFAULTS,
-        List.of(cluster.getDirectory(1), cluster.getDirectory(3), cluster.getDirectory(5)));
+            cluster.getDirectory(8),
+            ConsensusSettings.DEFAULTS,
+            List.of(cluster.getDirectory(1), cluster.getDirectory(3), cluster.getDirectory(5)))
+        .sourcesByGroupId();
   }
 }

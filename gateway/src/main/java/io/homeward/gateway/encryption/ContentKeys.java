@@ -51,6 +51,18 @@ public final class ContentKeys {
     return createKey(access, MasterKeys.NONE);
   }
 
+  /**
+   * Returns the digest that the ETag shows. Listings and events have it without a customer's key,
+   * so under such a key it must not confirm a guess at the content. An earlier release would pass
+   * the result to a copy as its MD5.
+   */
+  public ByteString deriveEntityTag(BucketAccess access, ByteString md5) {
+    RequestedEncryption requested = access.encryption();
+    return requested.hasCustomerKey() && view.getSnapshot().featureVersion() >= FeatureVersion.V5
+        ? new DerivationKey(requested.customerKey()).deriveEntityTag(md5)
+        : md5;
+  }
+
   /** Has the index refuse the parts of {@code completion} that this gateway could not read. */
   public UploadCompletion addLoadedKeys(UploadCompletion completion) {
     return view.getSnapshot().featureVersion() < FeatureVersion.V5

@@ -15,6 +15,7 @@ final class DerivationKey {
   private static final byte AES_KEY_LABEL = 1;
   private static final byte CHECK_LABEL = 2;
   private static final byte ID_LABEL = 3;
+  private static final byte ENTITY_TAG_LABEL = 4;
   private static final int CHECK_BYTES = 16;
 
   private final HashFunction hmac;
@@ -34,6 +35,10 @@ final class DerivationKey {
 
   ByteString deriveCheck(ByteString secretValue) {
     return ByteString.copyFrom(deriveBytes(CHECK_LABEL, secretValue), 0, CHECK_BYTES);
+  }
+
+  ByteString deriveEntityTag(ByteString md5) {
+    return ByteString.copyFrom(deriveBytes(ENTITY_TAG_LABEL, md5), 0, md5.size());
   }
 
   /** Returns whether {@code secret} was created under this key. */

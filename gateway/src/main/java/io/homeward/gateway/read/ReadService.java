@@ -318,8 +318,12 @@ public final class ReadService {
                 listedSpan,
                 lookup,
                 span ->
-                    lookUpSpan(
-                        access.bucket().getName(), bucket, cacheKey.key(), version, span, 1)),
+                    lookUpSpan(access.bucket().getName(), bucket, cacheKey.key(), version, span, 1)
+                        .thenApply(
+                            page -> {
+                              keys.checkMasterKeys(page);
+                              return page;
+                            })),
             retention,
             keys);
     if (lookup.getFragmentsCount() > 0) {

@@ -3,6 +3,7 @@ package io.homeward.gateway.standby;
 import com.google.protobuf.ByteString;
 import io.homeward.common.Futures;
 import io.homeward.gateway.common.GatewayContext;
+import io.homeward.gateway.encryption.ContentKeys;
 import io.homeward.gateway.placement.RegionSelector;
 import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.gateway.read.SourceReader;
@@ -52,6 +53,7 @@ record AwaitedTransfer(
             () -> regions.getRegion(standby.getHomeRegion()),
             FragmentCursor.sumLengths(row.getFragmentsList()),
             row.getIsEncrypted(),
+            ContentKeys::createCopyKey,
             (sessionId, bucket, content) ->
                 index.putObject(
                     sessionId,

@@ -16,6 +16,7 @@ import io.homeward.gateway.relay.Relay;
 import io.homeward.gateway.upload.Upload.Committer;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ContentDigester;
+import io.homeward.protocol.encryption.EncryptionKind;
 import io.homeward.protocol.gateway.DigestRequest;
 import io.homeward.protocol.gateway.DigestResponse;
 import io.homeward.protocol.gateway.SourceBytes;
@@ -225,8 +226,8 @@ public final class CopyService {
   }
 
   /**
-   * Reuses the digests of a whole single-part object. Otherwise one relay must read every byte, so
-   * it is one in the region with most of them.
+   * Reuses the digests of a whole single-part object whose ETag is its MD5. Otherwise one relay
+   * must read every byte, so it is one in the region with most of them.
    */
   private CompletableFuture<DigestResponse> getDigests(
       CopyPlan plan, VersionReader source, ChecksumAlgorithm algorithm, UploadBody body) {
@@ -236,6 +237,7 @@ public final class CopyService {
     boolean needsChecksum = algorithm != ChecksumAlgorithm.CHECKSUM_ALGORITHM_NONE;
     if (size == info.getSize()
         && info.getPartCount() == 0
+        && info.getEncryption() != EncryptionKind.ENCRYPTION_KIND_CUSTOMER
         && (!needsChecksum || algorithm == info.getChecksum().getAlgorithm())) {
       return CompletableFuture.completedFuture(
           DigestResponse.newBuilder()

@@ -143,7 +143,9 @@ public final class Upload<T> implements UploadSink<T> {
   public CompletableFuture<T> commit(ByteString md5, Checksum checksum) {
     lastByteNanos = context.getNanoTime();
     access.deadline().endBody();
-    return body.finish().thenCompose(_ -> commitStoredBody(md5, checksum));
+    ByteString entityTag =
+        inheritedSecret == null ? context.keys().deriveEntityTag(access, md5) : md5;
+    return body.finish().thenCompose(_ -> commitStoredBody(entityTag, checksum));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.homeward.gateway.upload;
 
 import io.homeward.common.load.FlowId;
 import io.homeward.gateway.common.Failures;
+import io.homeward.gateway.encryption.ContentKeys;
 import io.homeward.gateway.placement.RegionSelector;
 import io.homeward.gateway.read.SourceReader;
 import io.homeward.gateway.upload.Upload.Committer;
@@ -39,6 +40,7 @@ record UploadMover(UploadService uploads, SourceReader sources, RegionSelector r
                         () -> regions.selectRegion(bucket),
                         stored.size(),
                         /* isCiphertext= */ stored.secret() != null,
+                        ContentKeys::createKey,
                         committer))
             .thenCompose(
                 upload -> {

@@ -14,6 +14,7 @@ import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.IndexAccess;
 import io.homeward.gateway.common.LinkRequests;
 import io.homeward.gateway.encryption.ContentKey;
+import io.homeward.gateway.encryption.ContentKeys;
 import io.homeward.gateway.placement.RegionSelector;
 import io.homeward.gateway.placement.RegionStatus;
 import io.homeward.gateway.read.SourceReader;
@@ -101,13 +102,14 @@ public final class UploadService {
         committer);
   }
 
-  /** Like {@link #beginUpload}, for bytes of another home. It stores ciphertext unchanged. */
+  /** Like {@link #beginUpload}, for bytes that are stored already. Ciphertext stays unchanged. */
   public <T> CompletableFuture<Upload<T>> beginTransfer(
       BucketAccess access,
       String key,
       Supplier<RegionStatus> destination,
       long size,
       boolean isCiphertext,
+      BiFunction<ContentKeys, BucketAccess, @Nullable ContentKey> createKey,
       Committer<T> committer) {
     return beginUpload(
         access,
@@ -116,7 +118,7 @@ public final class UploadService {
         size,
         /* isLaterPart= */ false,
         isCiphertext,
-        () -> context.keys().createCopyKey(access),
+        () -> createKey.apply(context.keys(), access),
         transferMetrics,
         committer);
   }

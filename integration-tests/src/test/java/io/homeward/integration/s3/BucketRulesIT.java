@@ -54,7 +54,9 @@ class BucketRulesIT {
     assertThat(bucket.getText("k", null)).isEqualTo("second");
 
     String marker = bucket.deleteVersion("k", null);
-    assertFails("NoSuchKey", () -> setTags(bucket, "k", null, KEEP));
+    assertFails("MethodNotAllowed", () -> setTags(bucket, "k", null, KEEP));
+    assertFails("MethodNotAllowed", () -> getTags(bucket, "k", null));
+    assertFails("NoSuchKey", () -> getTags(bucket, "absent", null));
     assertFails("MethodNotAllowed", () -> setTags(bucket, "k", marker, KEEP));
     client.deleteObjectTagging(request -> request.bucket("tags").key("k").versionId(second));
     assertThat(getTags(bucket, "k", second)).isEmpty();

@@ -198,7 +198,8 @@ class EncryptionIT {
   void customerKeyCoversPartsAndCopiesAndReachesNoDisk() throws IOException {
     byte[] keyBytes = createBytes(32);
     var key = createKeyHeaders(CUSTOMER_PREFIX, keyBytes);
-    var otherKey = createKeyHeaders(CUSTOMER_PREFIX, createBytes(32));
+    byte[] otherKeyBytes = createBytes(32);
+    var otherKey = createKeyHeaders(CUSTOMER_PREFIX, otherKeyBytes);
     byte[] content = createBytes(PART_BYTES + 1000);
     uploadInParts(home, "private", content, key);
     String uploadId =
@@ -215,6 +216,12 @@ class EncryptionIT {
             home.headObject(each -> each.bucket(BUCKET).key("private").overrideConfiguration(key))
                 .sseCustomerKeyMD5())
         .isEqualTo(Base64.getEncoder().encodeToString(Digests.MD5.create().digest(keyBytes)));
+    copyObject("rekeyed", "public", createKeyHeaders(SOURCE_PREFIX, otherKeyBytes));
+    String md5 = HexFormat.of().formatHex(Digests.MD5.create().digest(content));
+    assertThat(home.listObjectsV2(each -> each.bucket(BUCKET)).contents())
+        .filteredOn(object -> object.eTag().contains(md5))
+        .singleElement()
+        .matches(object -> object.key().equals("public"));
     assertFails(403, () -> getObject("private", "bytes=-1", otherKey));
     assertFails(403, () -> getObject("rekeyed", null, key));
     assertFails(400, () -> copyObject("private", "exposed", _ -> {}));
@@ -255,7 +262,8 @@ class EncryptionIT {
             .build();
     assertThatExceptionOfType(S3Exception.class)
         .isThrownBy(() -> nearby.completeMultipartUpload(completion))
-        .withMessageContaining("Part 2 needs the master key");
+        .withMessageContaining("Part 2 needs the master key")
+        .satisfies(error -> assertThat(error.statusCode()).isEqualTo(503));
     CLUSTER.getClient(gateway).completeMultipartUpload(completion);
 
     assertThat(CLUSTER.getObject(gateway, "old")).isEqualTo(content);

@@ -60,6 +60,18 @@ public final class AccessControl {
             });
   }
 
+  /** Returns whether this node knows the bucket, and it has a policy or a grant for the caller. */
+  public boolean isAccessible(Caller caller, String bucketName) {
+    return store
+        .findCachedBucket(bucketName)
+        .filter(
+            bucket ->
+                caller.accessKey() == null
+                    ? !bucket.getPolicyJson().isEmpty()
+                    : caller.canSeeBucket(bucketName))
+        .isPresent();
+  }
+
   /** Returns the bucket if {@code caller} has any grant in it. */
   public CompletableFuture<BucketAccess> findVisibleBucket(
       Caller caller, String bucketName, RequestDeadline deadline) {

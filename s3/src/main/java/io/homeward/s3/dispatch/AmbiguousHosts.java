@@ -8,6 +8,7 @@ import io.homeward.s3.wire.S3Request;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.NetUtil;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Refuses a path-style request that is also a valid virtual-hosted request under a domain that
@@ -22,9 +23,14 @@ final class AmbiguousHosts {
 
   /**
    * Throws if the host starts with a valid bucket name, unless {@code domains} lists the host, or
-   * the server certificate lists it literally and does not list the domain after that name.
+   * the server certificate lists it literally and does not list the domain after that name. Such a
+   * certificate may also be that of one bucket, so it never excuses a bucket that the caller uses.
    */
-  static void checkHost(S3Request request, RequestBody body, List<String> domains) {
+  static void checkHost(
+      S3Request request,
+      RequestBody body,
+      List<String> domains,
+      Predicate<String> isCallersBucket) {
     String host = request.headers().get(HttpHeaderNames.HOST, "");
     int portIndex = host.lastIndexOf(':');
     String hostName = Ascii.toLowerCase(portIndex < 0 ? host : host.substring(0, portIndex));
@@ -39,7 +45,7 @@ final class AmbiguousHosts {
         dotIndex = hostName.indexOf('.', dotIndex + 1)) {
       String bucketName = hostName.substring(0, dotIndex);
       String domain = hostName.substring(dotIndex + 1);
-      if ((!isCertificateName || body.isCertificateName(domain))
+      if ((!isCertificateName || body.isCertificateName(domain) || isCallersBucket.test(bucketName))
           && BucketNames.isValid(bucketName)) {
         throw S3Error.INVALID_REQUEST.createException(
             "The host %s is ambiguous, because %s may name a bucket. For virtual-hosted requests,"

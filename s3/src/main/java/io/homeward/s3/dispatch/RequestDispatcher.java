@@ -179,20 +179,22 @@ public final class RequestDispatcher implements RequestHandler {
               operation,
               context,
               () -> {
-                checkHeaders(operation, request, body);
+                checkHeaders(operation, request, body, context.caller());
                 return run(operation, context);
               });
         });
   }
 
   /** It follows the admission, so that a refusal under overload does not pay for it. */
-  private void checkHeaders(Operation operation, S3Request request, RequestBody body) {
+  private void checkHeaders(
+      Operation operation, S3Request request, RequestBody body, Caller caller) {
     UnsupportedHeaders.check(operation, request.headers());
     Account.checkExpectedOwner(request.headers());
     if (request.headers().contains(Extensions.IF_NEWEST_SEQUENCE)) {
       VersioningOperations.checkSupported(store, Extensions.IF_NEWEST_SEQUENCE);
     }
-    AmbiguousHosts.checkHost(request, body, domains);
+    AmbiguousHosts.checkHost(
+        request, body, domains, name -> accessControl.isAccessible(caller, name));
   }
 
   private CompletableFuture<S3Response> run(Operation operation, RequestContext context) {

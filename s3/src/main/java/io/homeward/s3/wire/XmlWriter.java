@@ -1,5 +1,6 @@
 package io.homeward.s3.wire;
 
+import com.google.common.base.CharMatcher;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.LocalDate;
 import java.util.ArrayDeque;
@@ -13,6 +14,10 @@ public final class XmlWriter {
   private static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
   private static final String NAMESPACE = " xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"";
   private static final int SECONDS_PER_DAY = 86_400;
+  private static final CharMatcher FORBIDDEN_CHARACTER =
+      CharMatcher.inRange('\0', '\u001F')
+          .and(CharMatcher.noneOf("\t\n\r"))
+          .or(CharMatcher.anyOf("\uFFFE\uFFFF"));
 
   private final StringBuilder output = new StringBuilder(512).append(DECLARATION);
   private final Deque<String> openElements = new ArrayDeque<>();
@@ -66,6 +71,12 @@ public final class XmlWriter {
   @CanIgnoreReturnValue
   public XmlWriter addIfNotEmpty(String name, String value) {
     return value.isEmpty() ? this : add(name, value);
+  }
+
+  /** Repeats a value of the request, unless XML 1.0 cannot hold it and parsers would fail. */
+  @CanIgnoreReturnValue
+  public XmlWriter addEcho(String name, String value) {
+    return FORBIDDEN_CHARACTER.matchesAnyOf(value) ? this : add(name, value);
   }
 
   /** Adds a time in whole seconds, so that it equals the same time in an HTTP header. */

@@ -212,9 +212,10 @@ public final class ExtentCatalogClient {
    * that would not are repaired at once, so the caller may ask again shortly.
    *
    * @param inspectedReplicas replicas that were just found, and need no second inspection
+   * @param requiresHome whether the fragments must also be in their home region
    */
   public CompletableFuture<Redundancy> checkRedundancy(
-      List<Fragment> fragments, List<ReplicaInfo> inspectedReplicas) {
+      List<Fragment> fragments, List<ReplicaInfo> inspectedReplicas, boolean requiresHome) {
     return callPerShard(
             fragments,
             Fragment::getExtentId,
@@ -223,7 +224,8 @@ public final class ExtentCatalogClient {
                     .setCheckRedundancy(
                         CheckRedundancy.newBuilder()
                             .addAllFragments(group)
-                            .addAllInspectedReplicas(inspectedReplicas)))
+                            .addAllInspectedReplicas(inspectedReplicas)
+                            .setRequiresHome(requiresHome)))
         .thenApply(
             responses ->
                 new Redundancy(

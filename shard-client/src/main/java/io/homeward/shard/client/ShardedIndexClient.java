@@ -168,6 +168,9 @@ public final class ShardedIndexClient implements IndexClient {
       List<ReplicaInfo> inspectedReplicas) {
     var complete = CompleteUpload.newBuilder().setKey(key).setCompletion(completion);
     complete.addAllInspectedReplicas(inspectedReplicas).getCompletionBuilder().setIsStrict(true);
+    complete.setRequiresHome(
+        bucket.mapEntry().getShipHomeFirst()
+            && getSnapshot().featureVersion() >= FeatureVersion.V5);
     return submitWrite(bucket, key, createWrite(sessionId, bucket).setCompleteUpload(complete))
         .answer()
         .thenApply(CommandResult::getCompletedObject);

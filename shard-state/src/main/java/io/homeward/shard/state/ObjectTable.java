@@ -205,7 +205,9 @@ final class ObjectTable {
   /** The version keeps its number, date and ETag. */
   CommandResult putTags(KeyValueBatch batch, WriteTime time, long bucketId, PutTags put) {
     KeyRows key = readKey(batch, bucketId, put.getKey());
-    ObjectRow row = put.hasVersionId() ? key.findById(put.getVersionId()) : key.findCurrent();
+    ObjectRow unnamed =
+        time.featureVersion() >= FeatureVersion.V5 ? key.findNewest() : key.findCurrent();
+    ObjectRow row = put.hasVersionId() ? key.findById(put.getVersionId()) : unnamed;
     if (row == null) {
       throw ObjectLookup.createNotFound(put.hasVersionId());
     }

@@ -51,7 +51,7 @@ final class PartAssembly {
       if (completion.hasLoadedMasterKeys()
           && KeyFilter.isMasterKeyMissing(masterKeyId, completion.getLoadedMasterKeys())) {
         throw new IndexException(
-            IndexStatus.INDEX_STATUS_INVALID_PART,
+            IndexStatus.INDEX_STATUS_MASTER_KEY_MISSING,
             "Part %d needs the master key with id=%016x, which this gateway lacks"
                 .formatted(named.getPartNumber(), masterKeyId));
       }

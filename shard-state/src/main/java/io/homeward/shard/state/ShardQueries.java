@@ -31,13 +31,23 @@ public final class ShardQueries {
     return WriteResults.readRowNotBefore(store, write) != null;
   }
 
-  /** Returns whether {@code upload} is complete, and its version has been destroyed. */
-  public static boolean isObjectGone(KeyValueReader store, UploadRow upload) {
+  /** Returns whether a result from before feature version 5 describes a completed object. */
+  public static boolean hasCompletionResults(KeyValueReader store) {
+    return !WriteResults.listCompletionKeys(store).isEmpty();
+  }
+
+  /** Returns whether {@code upload} is complete, and has a destroyed version or a removed tag. */
+  public static boolean hasDeletedData(KeyValueReader store, UploadRow upload) {
     if (!upload.hasCompletedObject()) {
       return false;
     }
-    KeyRows key = KeyRows.read(store, upload.getBucketId(), upload.getInfo().getKey());
-    return key.findByNumber(upload.getCompletedObject().getVersion()) == null;
+    ObjectRow version = UploadTable.findCompletedVersion(store, upload);
+    return version == null
+        || !version
+            .getInfo()
+            .getMetadata()
+            .getTagsList()
+            .containsAll(upload.getCompletedObject().getMetadata().getTagsList());
   }
 
   public static QueryResult runQuery(KeyValueReader store, Query query) {

@@ -181,6 +181,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
       }
       case TRIM_RELEASES -> RangeOwnership.trimReleases(batch, command.getTrimReleases());
       case EXPIRE_UPLOAD_NUMBER -> uploads.deleteUpload(batch, command.getExpireUploadNumber());
+      case ERASE_COMPLETION_RESULTS -> WriteResults.eraseCompletions(batch);
       case PURGE_OBJECTS -> {
         if (fences.isBucketClosed(command.getPurgeObjects().getBucketId())) {
           objects.purgeObjects(batch, context.epochMillis(), command.getPurgeObjects());
@@ -275,7 +276,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
     ResultRow last = results.findRowNotBefore(batch, write);
     if (last != null) {
       if (WriteResults.compareWrite(write, last.getSessionEpoch(), last.getSequence()) == 0) {
-        return last.getResult();
+        return WriteResults.readResult(batch, last);
       }
       // This copy has no effect, but an earlier one may have had: its result is overwritten.
       return createRefusal(

@@ -2,6 +2,7 @@ package io.homeward.shard.state;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.index.AbortUpload;
@@ -28,6 +29,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Multipart uploads and their parts. A method that refuses has changed nothing. */
 public final class UploadTable {
@@ -89,7 +91,7 @@ public final class UploadTable {
       if (completion.getIsStrict()) {
         PartAssembly.checkExpectedValues(completion, upload.getCompletedObject());
       }
-      return CommandResult.newBuilder().setCompletedObject(upload.getCompletedObject()).build();
+      return repeatCompletion(batch, upload);
     }
     NavigableMap<Integer, SegmentRow> parts = readParts(batch, getNumber(upload));
     List<SegmentRow> segments = PartAssembly.selectParts(completion, parts);
@@ -108,15 +110,39 @@ public final class UploadTable {
     }
     closeUpload(batch, upload, parts);
     ObjectInfo completed = removeHeaders(stored);
+    // The tags can change, so the record must not keep them.
+    ObjectInfo recorded =
+        time.featureVersion() >= FeatureVersion.V5
+            ? stored.toBuilder().clearMetadata().build()
+            : completed;
     putUpload(
         batch,
         getNumber(upload),
         upload.toBuilder()
             .setInfo(upload.getInfo().toBuilder().clearMetadata())
-            .setCompletedObject(completed)
+            .setCompletedObject(recorded)
             .setCompletedPartsDigest(partsDigest)
             .build());
     return CommandResult.newBuilder().setCompletedObject(completed).build();
+  }
+
+  /** Returns the completed object of {@code upload}, with the tags that its version has now. */
+  static CommandResult repeatCompletion(KeyValueReader store, UploadRow upload) {
+    ObjectInfo.Builder completed = upload.getCompletedObject().toBuilder();
+    ObjectRow version = findCompletedVersion(store, upload);
+    if (version != null && !completed.hasMetadata()) {
+      completed.setMetadata(version.getInfo().getMetadata());
+    }
+    return CommandResult.newBuilder().setCompletedObject(removeHeaders(completed.build())).build();
+  }
+
+  static @Nullable ObjectRow findCompletedVersion(KeyValueReader store, UploadRow upload) {
+    return KeyRows.read(store, upload.getBucketId(), upload.getInfo().getKey())
+        .findByNumber(upload.getCompletedObject().getVersion());
+  }
+
+  static @Nullable UploadRow findUpload(KeyValueReader store, long number) {
+    return Rows.findRow(store, UploadRow.parser(), RowKeys.createKey(RowKeys.UPLOAD, number));
   }
 
   /** The tags stay, because x-amz-expiration depends on them. */
@@ -137,8 +163,7 @@ public final class UploadTable {
   /** Returns false if the upload has been completed or aborted. */
   boolean abortIfOpen(KeyValueBatch batch, String uploadId) {
     long number = parseUploadId(uploadId);
-    UploadRow upload =
-        Rows.findRow(batch, UploadRow.parser(), RowKeys.createKey(RowKeys.UPLOAD, number));
+    UploadRow upload = findUpload(batch, number);
     if (upload == null || upload.hasCompletedObject()) {
       return false;
     }

@@ -1,14 +1,20 @@
 package io.homeward.shard.state;
 
 import com.google.common.primitives.Longs;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.index.CommandResult;
+import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ResultRow;
+import io.homeward.protocol.index.UploadRow;
 import io.homeward.protocol.index.Write;
 import io.homeward.shard.api.SessionIds;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class WriteResults {
   /** No client uses more. */
   private static final int MAX_CACHED_SLOT_COUNT = 16_384;
+
+  private static final CommandResult ERASED_RESULT =
+      CommandResult.newBuilder()
+          .setStatus(IndexStatus.INDEX_STATUS_UNAVAILABLE)
+          .setMessage("The result of the completion has been erased")
+          .build();
 
   /** The latest sequence in each request slot of one session, or 0 if it is not known. */
   private static final class SessionSlots {
@@ -65,7 +77,41 @@ final class WriteResults {
         ResultRow.newBuilder()
             .setSessionEpoch(session.sessionEpoch)
             .setSequence(write.getSequence());
-    batch.put(createRowKey(write), row.setResult(result).build().toByteArray());
+    if (result.hasCompletedObject() && write.getFeatureVersion() >= FeatureVersion.V5) {
+      row.setCompletedUploadNumber(
+          UploadTable.parseUploadId(write.getCompleteUpload().getCompletion().getUploadId()));
+    } else {
+      row.setResult(result);
+    }
+    batch.put(createRowKey(write), row.build().toByteArray());
+  }
+
+  static CommandResult readResult(KeyValueReader store, ResultRow row) {
+    if (row.getCompletedUploadNumber() == 0) {
+      return row.getResult();
+    }
+    UploadRow upload = UploadTable.findUpload(store, row.getCompletedUploadNumber());
+    return upload == null ? ERASED_RESULT : UploadTable.repeatCompletion(store, upload);
+  }
+
+  /** Returns the keys of the rows from before feature version 5 that describe an object. */
+  static List<byte[]> listCompletionKeys(KeyValueReader store) {
+    List<byte[]> rowKeys = new ArrayList<>();
+    try (var cursor = store.openPrefixCursor(RowKeys.createKey(RowKeys.RESULT))) {
+      for (; cursor.isValid(); cursor.next()) {
+        if (Rows.parseRow(ResultRow.parser(), cursor.getValue()).getResult().hasCompletedObject()) {
+          rowKeys.add(cursor.getKey());
+        }
+      }
+    }
+    return rowKeys;
+  }
+
+  static void eraseCompletions(KeyValueBatch batch) {
+    for (byte[] rowKey : listCompletionKeys(batch)) {
+      ResultRow row = Objects.requireNonNull(Rows.findRow(batch, ResultRow.parser(), rowKey));
+      batch.put(rowKey, row.toBuilder().setResult(ERASED_RESULT).build().toByteArray());
+    }
   }
 
   /** Returns a positive number if {@code write} is later than the other write of its slot. */

@@ -58,7 +58,7 @@ class MissingMasterKeyTest {
                     .setPart(PartInfo.newBuilder().setPartNumber(1).setSize(1).setMd5(MD5))));
 
     assertThat(findKeys(/* scansUploads= */ true, 8)).hasSize(1);
-    assertThat(completeUpload(uploadId, 8)).isEqualTo(IndexStatus.INDEX_STATUS_INVALID_PART);
+    assertThat(completeUpload(uploadId, 8)).isEqualTo(IndexStatus.INDEX_STATUS_MASTER_KEY_MISSING);
     assertThat(completeUpload(uploadId, 7)).isEqualTo(IndexStatus.INDEX_STATUS_OK);
     assertThat(findKeys(/* scansUploads= */ false, 8)).hasSize(1);
   }

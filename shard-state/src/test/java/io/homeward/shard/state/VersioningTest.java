@@ -8,6 +8,8 @@ import static io.homeward.shard.state.TestShard.createVersionDelete;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.FindKeysRequest;
@@ -244,5 +246,17 @@ class VersioningTest {
 
   private ObjectInfo getCurrent() {
     return shard.lookUp(LookupRequest.newBuilder().setKey("key")).getLookup().getInfo();
+  }
+
+  @Test
+  void refusesTagsForAKeyWhoseNewestVersionIsAMarker() {
+    shard.setVersioning(VersioningState.VERSIONING_STATE_ENABLED);
+    shard.putObject("marked", 1);
+    shard.deleteObject(DeleteObject.newBuilder().setKey("marked"));
+    var write = shard.createWrite(TestShard.BUCKET_ID).setFeatureVersion(FeatureVersion.V5);
+    write.getPutTagsBuilder().setKey("marked");
+
+    assertThat(shard.applyWrite(write).getStatus())
+        .isEqualTo(IndexStatus.INDEX_STATUS_VERSION_IS_DELETE_MARKER);
   }
 }

@@ -77,6 +77,13 @@ public interface Disk {
   /** Has {@link #listFaults} report {@code fault} until the file {@code name} is deleted. */
   default void recordFileFault(String name, String fault) {}
 
+  /**
+   * Exchanges the files that a duplicate's {@code alias} and its name denote. Neither may be open.
+   */
+  default void swapDuplicate(String alias) {
+    throw new IllegalArgumentException("alias=%s names no duplicate".formatted(alias));
+  }
+
   /** Returns whether a device without a fault takes new replicas. */
   default boolean isWritable() {
     return true;

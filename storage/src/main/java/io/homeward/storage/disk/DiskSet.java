@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Several disks have a file of one name if it was created again while its disk was absent, or if
  * an operator has copied a disk. The largest counts, and of equal ones that on a disk which takes
- * new files. The others are listed under an alias, by which they can only be deleted.
+ * new files. The others are listed under an alias, by which they can be read, deleted or swapped
+ * in.
  */
 public final class DiskSet implements Disk {
   /**
@@ -198,7 +200,8 @@ public final class DiskSet implements Disk {
 
   @Override
   public void recordFileFault(String name, String fault) {
-    findDevice(name).fileFaults.put(name, fault);
+    Duplicate file = duplicatesByAlias.getOrDefault(name, new Duplicate(findDevice(name), name));
+    file.device().fileFaults.put(file.name(), fault);
   }
 
   @Override
@@ -278,7 +281,10 @@ public final class DiskSet implements Disk {
 
   @Override
   public CompletableFuture<Long> getFileSize(String name) {
-    return findDevice(name).disk.getFileSize(name);
+    Duplicate duplicate = duplicatesByAlias.get(name);
+    return duplicate == null
+        ? findDevice(name).disk.getFileSize(name)
+        : duplicate.device().disk.getFileSize(duplicate.name());
   }
 
   @Override
@@ -288,7 +294,17 @@ public final class DiskSet implements Disk {
       int length,
       boolean usesPageCache,
       Function<ByteBuffer, T> decoder) {
-    return findDevice(name).disk.read(name, position, length, usesPageCache, decoder);
+    Duplicate duplicate = duplicatesByAlias.get(name);
+    return duplicate == null
+        ? findDevice(name).disk.read(name, position, length, usesPageCache, decoder)
+        : duplicate.device().disk.read(duplicate.name(), position, length, usesPageCache, decoder);
+  }
+
+  @Override
+  public void swapDuplicate(String alias) {
+    Duplicate duplicate = Objects.requireNonNull(duplicatesByAlias.get(alias), alias);
+    duplicatesByAlias.put(alias, new Duplicate(findDevice(duplicate.name()), duplicate.name()));
+    devicesByFile.put(duplicate.name(), duplicate.device());
   }
 
   @Override

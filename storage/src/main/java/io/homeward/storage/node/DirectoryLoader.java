@@ -1,7 +1,5 @@
 package io.homeward.storage.node;
 
-import static io.homeward.storage.disk.BlockFormat.BLOCK_SIZE;
-
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.storage.AppendStatus;
@@ -56,6 +54,7 @@ final class DirectoryLoader {
     var loader = new DirectoryLoader(disk, scheduler, unreadableFiles);
     return disk.listFiles()
         .thenCompose(loader::classifyFiles)
+        .thenCompose(_ -> loader.selectOpenFiles())
         .thenCompose(_ -> loader.recoverReplicas())
         .thenApply(_ -> loader.finishLoading());
   }
@@ -70,6 +69,10 @@ final class DirectoryLoader {
         case FileName.OpenReplica(var id) -> openFiles.add(id);
         case FileName.JournalSegment(_, var nonce) -> noncesByJournalFile.put(name, nonce);
         case FileName.UnappliedEntries(_, var nonce) -> noncesByJournalFile.put(name, nonce);
+        case FileName.Duplicate(FileName.JournalSegment(_, var nonce), _) ->
+            noncesByJournalFile.put(name, nonce);
+        case FileName.Duplicate(FileName.UnappliedEntries(_, var nonce), _) ->
+            noncesByJournalFile.put(name, nonce);
         case FileName.Cache _, FileName.Free _ -> temporaryFiles.add(name);
         case FileName.Duplicate(FileName.Cache _, _), FileName.Duplicate(FileName.Free _, _) ->
             temporaryFiles.add(name);
@@ -118,6 +121,34 @@ final class DirectoryLoader {
     replica.needsSizeCheck = true;
   }
 
+  /** The size of a reused file says nothing about its content, so this compares the valid bytes. */
+  private CompletableFuture<Void> selectOpenFiles() {
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    for (FileName.Duplicate duplicate : duplicates) {
+      if (duplicate.original() instanceof FileName.OpenReplica file) {
+        done = done.thenCompose(_ -> swapIfLonger(file, duplicate.alias()));
+      }
+    }
+    return done;
+  }
+
+  private CompletableFuture<Void> swapIfLonger(FileName.OpenReplica file, String alias) {
+    return readValidLength(file.id(), file.toString())
+        .thenAcceptBoth(
+            readValidLength(file.id(), alias),
+            (selectedLength, duplicateLength) -> {
+              if (duplicateLength > selectedLength) {
+                disk.swapDuplicate(alias);
+              }
+            });
+  }
+
+  private CompletableFuture<Long> readValidLength(ReplicaId id, String name) {
+    return ReplicaTail.readTail(disk, id, name)
+        .thenApply(ReplicaTail::getVerifiedEndOffset)
+        .exceptionally(_ -> -1L);
+  }
+
   /** Recovers one replica at a time, which bounds memory. */
   private CompletableFuture<Void> recoverReplicas() {
     Set<ReplicaId> ids = new TreeSet<>(openFiles);
@@ -155,8 +186,7 @@ final class DirectoryLoader {
     String name = new FileName.OpenReplica(id).toString();
     FileWriter file = disk.openWriter(name, WriteMode.SYNCED);
     return file.sync()
-        .thenCompose(_ -> disk.getFileSize(name))
-        .thenCompose(size -> ReplicaTail.readTail(disk, id, size / BLOCK_SIZE))
+        .thenCompose(_ -> ReplicaTail.readTail(disk, id, name))
         .thenCompose(
             tail ->
                 tail.fillGaps(file, journal.listEntries(id, 0))

@@ -60,17 +60,21 @@ final class ReplicaTail {
     return new ReplicaTail(id, 0, new SalvageReader.Result(ByteBuffer.allocate(0), new BitSet()));
   }
 
+  static CompletableFuture<ReplicaTail> readTail(Disk disk, ReplicaId id, String name) {
+    return disk.getFileSize(name).thenCompose(size -> readTail(disk, id, name, size / BLOCK_SIZE));
+  }
+
   /** Reads the tail of the file's first {@code endIndex} blocks. */
-  static CompletableFuture<ReplicaTail> readTail(Disk disk, ReplicaId id, long endIndex) {
+  private static CompletableFuture<ReplicaTail> readTail(
+      Disk disk, ReplicaId id, String name, long endIndex) {
     long firstIndex = Math.max(0, endIndex - ReplicaWriter.MAX_FLUSH_BLOCKS);
-    String name = new FileName.OpenReplica(id).toString();
     return SalvageReader.readBlocks(disk, name, firstIndex, (int) (endIndex - firstIndex))
         .thenApply(result -> new ReplicaTail(id, firstIndex, result))
         .thenCompose(
             tail ->
                 firstIndex == 0 || firstIndex + tail.blockCount == endIndex
                     ? CompletableFuture.completedFuture(tail)
-                    : readTail(disk, id, firstIndex + tail.blockCount));
+                    : readTail(disk, id, name, firstIndex + tail.blockCount));
   }
 
   /** Returns the offset after the last byte that is or may be valid. */
@@ -79,6 +83,12 @@ final class ReplicaTail {
       return (firstIndex + blockCount) * PAYLOAD_SIZE;
     }
     return blockCount == 0 ? 0 : getPayloadEndOffset(blockCount - 1);
+  }
+
+  /** Returns the offset after the last byte that is known to be valid. */
+  long getVerifiedEndOffset() {
+    int index = unreadableIndexes.previousClearBit(blockCount - 1);
+    return index < 0 ? 0 : getPayloadEndOffset(index);
   }
 
   /** Returns a copy of the last block's payload, or no bytes if that block is full. */

@@ -39,6 +39,7 @@ class MultipleDisksTest {
   private final Random random = new Random(1);
   private final byte[] content = new byte[2 * LARGE_BYTES];
   private final List<InMemoryDisk> disks = new ArrayList<>();
+  private int journalIndex = JOURNAL;
   private int firstWritableIndex = 1;
   private ReplicaStore store;
   private ReplicaReadService reads;
@@ -62,7 +63,8 @@ class MultipleDisksTest {
       int index = members.size();
       disk.setDeviceSize(8L << 30);
       members.add(
-          new DiskSet.Member("disk-" + index, disk, index >= firstWritableIndex, index == JOURNAL));
+          new DiskSet.Member(
+              "disk-" + index, disk, index >= firstWritableIndex, index == journalIndex));
     }
     var disk = new DiskSet(members, scheduler);
     var meters = new SimpleMeterRegistry();
@@ -707,5 +709,33 @@ class MultipleDisksTest {
     startNode();
 
     assertThat(readPrefix(0, LARGE_BYTES)).isEqualTo(ReadStatus.READ_STATUS_OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prefersTheRetiredDisksLaterBytesToAStaleCopyOfEqualSize(boolean isJournaled) {
+    int length = isJournaled ? SMALL_BYTES : LARGE_BYTES;
+    appendSuccessfully(0, 0, length);
+    int diskIndex = isJournaled ? JOURNAL : findDiskIndex(0);
+    InMemoryDisk copy = disks.get(diskIndex).takeSnapshot(scheduler);
+    appendSuccessfully(0, length, length);
+    losePower();
+    // A reused file has its final size from the start.
+    for (String name : copy.getFileNames()) {
+      long size = scheduler.await(copy.getFileSize(name));
+      int paddingBytes = (int) (scheduler.await(disks.get(diskIndex).getFileSize(name)) - size);
+      if (paddingBytes > 0) {
+        scheduler.await(
+            copy.openWriter(name, Disk.WriteMode.SYNCED)
+                .write(size, paddingBytes, buffer -> buffer.put(new byte[paddingBytes])));
+      }
+    }
+    firstWritableIndex = disks.size();
+    disks.add(copy);
+    journalIndex = firstWritableIndex;
+
+    startNode();
+
+    assertThat(readPrefix(0, 2 * length)).isEqualTo(ReadStatus.READ_STATUS_OK);
   }
 }

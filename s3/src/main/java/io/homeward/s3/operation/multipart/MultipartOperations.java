@@ -203,7 +203,7 @@ public final class MultipartOperations {
   private static XmlWriter startDocument(String rootName, RequestContext context) {
     return new XmlWriter(rootName)
         .add("Bucket", context.request().bucketName())
-        .add("Key", context.getKey());
+        .addEcho("Key", context.getKey());
   }
 
   /** Only CRCs can be combined into the checksum of the whole, and CRC64NVME always is. */

@@ -249,7 +249,7 @@ public final class FormUpload {
                     new XmlWriter("PostResponse")
                         .add("Location", location)
                         .add("Bucket", bucketName)
-                        .add("Key", key)
+                        .addEcho("Key", key)
                         .add("ETag", entityTag));
             default -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT);
           };

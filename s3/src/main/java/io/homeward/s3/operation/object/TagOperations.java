@@ -1,6 +1,8 @@
 package io.homeward.s3.operation.object;
 
+import io.homeward.common.Futures;
 import io.homeward.objectapi.BucketAccess;
+import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
@@ -30,6 +32,8 @@ public final class TagOperations {
         .thenCompose(
             access ->
                 ReadOperations.findInfo(context, access)
+                    .exceptionallyCompose(
+                        failure -> CompletableFuture.failedFuture(refuseMarker(failure)))
                     .thenApply(
                         info -> {
                           checkTagsReadable(
@@ -111,6 +115,17 @@ public final class TagOperations {
     if (tagCount > 0 && mayReadTags(context, access, context.getKey(), context.getVersionName())) {
       headers.set("x-amz-tagging-count", tagCount);
     }
+  }
+
+  /** Unlike other reads, that of tags gets 405 also for a marker that it does not name. */
+  private static Throwable refuseMarker(Throwable failure) {
+    return Futures.unwrap(failure) instanceof ObjectStoreException cause
+            && cause.findDeleteMarker().isPresent()
+        ? ObjectStoreException.createForDeleteMarker(
+            ObjectStoreException.Reason.VERSION_IS_DELETE_MARKER,
+            "A delete marker has no tags.",
+            cause.findDeleteMarker().get())
+        : failure;
   }
 
   private static boolean mayReadTags(

@@ -77,8 +77,8 @@ public final class CatalogLeader implements AutoCloseable {
         environment.view().getSnapshot().findShard(shardId).orElseThrow().getHomeRegion();
     policy = new PlacementPolicy(environment, homeRegion);
     log = new CatalogLog(shard, environment, policy);
-    sessions =
-        new SessionManager(environment, log, new SessionRecovery(environment, log, homeRegion));
+    var recovery = new SessionRecovery(environment, log, homeRegion);
+    sessions = new SessionManager(environment, log, recovery);
     leases = new LeaseManager(environment, log);
     nodes = new NodeStates(environment.view(), environment.health());
     reports = new OpenExtentReports(environment.getScheduler());
@@ -90,8 +90,9 @@ public final class CatalogLeader implements AutoCloseable {
     var hints = new WorkerHints(environment, shardId);
     tasks = new TaskScheduler(environment, log, planner, leasePlanner, backoff, hints);
     streams = new StreamCoordinator(log, tasks, reports);
-    redundancy = new RedundancyChecker(environment, log, tasks);
-    unattendedExtents = new UnattendedExtentMonitor(environment, log, sessions, planner, tasks);
+    redundancy = new RedundancyChecker(environment, log, tasks, homeRegion);
+    unattendedExtents =
+        new UnattendedExtentMonitor(environment, log, sessions, recovery, planner, tasks);
     restorer = new PlacementRestorer(environment, log);
     deleter = new ReplicaDeleter(environment, log);
     spreadScanner = new SpreadScanner(environment, log, tasks, homeRegion);

@@ -50,8 +50,11 @@ final class RedundancyChecker {
   private final CatalogLog log;
   private final TaskScheduler tasks;
   private final NodeStates nodes;
+  private final String homeRegion;
 
-  RedundancyChecker(LeaderEnvironment environment, CatalogLog log, TaskScheduler tasks) {
+  RedundancyChecker(
+      LeaderEnvironment environment, CatalogLog log, TaskScheduler tasks, String homeRegion) {
+    this.homeRegion = homeRegion;
     this.environment = environment;
     this.log = log;
     this.tasks = tasks;
@@ -70,8 +73,10 @@ final class RedundancyChecker {
     private final Map<Long, Long> endOffsetsByExtentId = new TreeMap<>();
     private final Map<ReplicaKey, ReplicaInfo> suppliedReplicasByKey = new HashMap<>();
     private final ReplicaInspection inspection = new ReplicaInspection();
+    private final boolean requiresHome;
 
     Check(CheckRedundancy request) {
+      requiresHome = request.getRequiresHome();
       fragmentsByExtentId = Multimaps.index(request.getFragmentsList(), Fragment::getExtentId);
       for (Fragment fragment : request.getFragmentsList()) {
         endOffsetsByExtentId.merge(
@@ -93,6 +98,11 @@ final class RedundancyChecker {
       if (fragmentsByExtentId.values().stream().anyMatch(new ExtentTails(lostOffsets)::overlaps)) {
         return completedFuture(
             CatalogLeader.createResponse(false).toBuilder().putAllLostOffsets(lostOffsets).build());
+      }
+      List<ExtentRow> nearbyRows =
+          rows.stream().filter(row -> !ExtentRows.getRegion(row).equals(homeRegion)).toList();
+      if (requiresHome && !nearbyRows.isEmpty()) {
+        return completedFuture(expediteCopiesHome(nearbyRows));
       }
       Duration roundTrip = Duration.ZERO;
       for (ExtentRow row : rows) {
@@ -125,6 +135,15 @@ final class RedundancyChecker {
               isComplete
                   ? evaluateRows(rows)
                   : CatalogLeader.createResponse(rows.stream().allMatch(this::isSufficient)));
+    }
+
+    private CatalogResponse expediteCopiesHome(List<ExtentRow> rows) {
+      rows.forEach(row -> tasks.expedite(ExtentRows.getId(row), Set.of()));
+      boolean isReachable =
+          rows.stream()
+              .map(ExtentRows::getRegion)
+              .allMatch(environment.health()::isRegionReachable);
+      return CatalogLeader.createResponse(false).toBuilder().setIsRepairing(isReachable).build();
     }
 
     private boolean isSufficient(ExtentRow row) {

@@ -2,6 +2,10 @@ package io.homeward.shard.leader.catalog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.homeward.common.Futures;
 import io.homeward.consensus.ReadSize;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.ExtentRow;
@@ -10,18 +14,21 @@ import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.ReplicaInfo;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.leader.session.SessionManager;
+import io.homeward.shard.leader.session.SessionRecovery;
 import io.homeward.shard.leader.task.TaskPlanner;
 import io.homeward.shard.leader.task.TaskScheduler;
 import io.homeward.shard.state.catalog.ExtentFlag;
 import io.homeward.storage.Placements;
 import io.homeward.storage.ReplicaInspection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +38,9 @@ import org.slf4j.LoggerFactory;
  * regular repair. Extents in an unreachable region are left to that region's interim repair.
  *
  * <p>Every replica has synced each committed byte, so one that lacks any is shorter than an intact
- * one. The comparison needs no other shard, and so also works while one blocks the recovery.
+ * one. But so is one that lacks an interrupted append, and only all shards together know which
+ * bytes are committed. While one of them is unavailable, a short replica gets a copy beside it, but
+ * no mark, which would outlast the seal.
  */
 final class UnattendedExtentMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(UnattendedExtentMonitor.class);
@@ -41,6 +50,7 @@ final class UnattendedExtentMonitor {
   private final LeaderEnvironment environment;
   private final CatalogLog log;
   private final SessionManager sessions;
+  private final SessionRecovery recovery;
   private final TaskPlanner planner;
   private final TaskScheduler tasks;
 
@@ -50,6 +60,9 @@ final class UnattendedExtentMonitor {
    */
   private Map<Long, Long> replicaLengthsByExtentId = Map.of();
 
+  /** The ids of the replicas that the last round found short and could not judge, by extent id. */
+  private SetMultimap<Long, Long> shortReplicaIds = HashMultimap.create();
+
   private CompletableFuture<?> round = completedFuture(null);
   private long dueNanos;
 
@@ -57,11 +70,13 @@ final class UnattendedExtentMonitor {
       LeaderEnvironment environment,
       CatalogLog log,
       SessionManager sessions,
+      SessionRecovery recovery,
       TaskPlanner planner,
       TaskScheduler tasks) {
     this.environment = environment;
     this.log = log;
     this.sessions = sessions;
+    this.recovery = recovery;
     this.planner = planner;
     this.tasks = tasks;
     dueNanos = environment.getNanoTime();
@@ -83,20 +98,27 @@ final class UnattendedExtentMonitor {
     }
   }
 
+  /** Includes the extents that were sealed while they had a short replica. */
   private CompletableFuture<List<ExtentRow>> listUnattendedExtents() {
     Set<Long> sessionIds =
         log.getLocalState().listSessionIds().stream()
             .filter(sessions::isEndedOrCutOff)
             .collect(Collectors.toSet());
-    if (sessionIds.isEmpty()) {
+    List<Long> unjudgedIds = List.copyOf(shortReplicaIds.keySet());
+    if (sessionIds.isEmpty() && unjudgedIds.isEmpty()) {
       return completedFuture(List.of());
     }
     return log.readInBackground(
-            ReadSize.MANY_ROWS, catalog -> catalog.listFlaggedExtents(ExtentFlag.OPEN))
+            ReadSize.MANY_ROWS,
+            catalog ->
+                Stream.concat(
+                        catalog.listFlaggedExtents(ExtentFlag.OPEN).stream()
+                            .filter(row -> sessionIds.contains(row.getSessionId())),
+                        catalog.findExtents(unjudgedIds).stream().filter(ExtentRows::hasLiveBytes))
+                    .toList())
         .thenApply(
             rows ->
                 rows.stream()
-                    .filter(row -> sessionIds.contains(row.getSessionId()))
                     .filter(
                         row -> environment.health().isRegionReachable(ExtentRows.getRegion(row)))
                     .toList());
@@ -109,18 +131,22 @@ final class UnattendedExtentMonitor {
     }
     return inspection
         .run(environment.rpc(), INSPECTION_TIMEOUT)
-        .thenRun(
-            () -> {
+        .thenCompose(
+            _ -> {
               Map<Long, Long> lengths = new HashMap<>();
+              SetMultimap<Long, Long> unjudgedIds = LinkedHashMultimap.create();
+              List<CompletableFuture<Void>> evaluations = new ArrayList<>();
               for (ExtentRow row : rows) {
                 long extentId = ExtentRows.getId(row);
                 long knownLength = replicaLengthsByExtentId.getOrDefault(extentId, 0L);
-                if (knownLength > 0 && !log.isClosed()) {
-                  evaluateExtent(row, knownLength, inspection);
+                if (knownLength > 0) {
+                  evaluations.add(evaluateExtent(row, knownLength, inspection, unjudgedIds));
                 }
                 lengths.put(extentId, Math.max(knownLength, findMaxLength(row, inspection)));
               }
               replicaLengthsByExtentId = lengths;
+              return Futures.collectAll(evaluations)
+                  .thenRun(() -> requestCopies(rows, unjudgedIds));
             });
   }
 
@@ -132,25 +158,78 @@ final class UnattendedExtentMonitor {
         .orElse(0);
   }
 
-  private void evaluateExtent(ExtentRow row, long replicaLength, ReplicaInspection inspection) {
+  private CompletableFuture<Void> evaluateExtent(
+      ExtentRow row,
+      long knownLength,
+      ReplicaInspection inspection,
+      SetMultimap<Long, Long> unjudgedIds) {
+    List<Replica> defective = listDefectiveReplicas(row, 0, inspection);
+    List<Replica> suspects = listDefectiveReplicas(row, knownLength, inspection);
+    if (row.getSealed() || suspects.equals(defective)) {
+      startRepair(row, listDefectiveReplicas(row, ExtentRows.getReplicaLength(row), inspection));
+      return completedFuture(null);
+    }
+    return recovery
+        .listCommittedRanges(ExtentRows.getId(row))
+        .handle(
+            (ranges, failure) -> {
+              long requiredLength = 0;
+              if (failure != null) {
+                suspects.forEach(
+                    each -> unjudgedIds.put(ExtentRows.getId(row), each.getReplicaId()));
+              } else if (!ranges.isEmpty()) {
+                // A range may have been appended and committed after the inspection.
+                requiredLength =
+                    Math.min(
+                        knownLength,
+                        Placements.getReplicaLength(
+                            ExtentRows.getPlacement(row).getLayout(),
+                            Placements.getEndOffset(ranges.getLast())));
+              }
+              startRepair(row, listDefectiveReplicas(row, requiredLength, inspection));
+              return null;
+            });
+  }
+
+  private void startRepair(ExtentRow row, List<Replica> defective) {
+    if (log.isClosed()) {
+      return;
+    }
     long extentId = ExtentRows.getId(row);
-    var damaged = ReplicaKeyList.newBuilder();
-    listReplicas(row).stream()
-        .filter(replica -> !ExtentRows.isDamaged(row, replica))
-        .filter(replica -> isDefective(row, replica, replicaLength, inspection))
-        .forEach(
-            replica -> damaged.addKeys(Placements.createKey(extentId, replica.getReplicaId())));
-    if (damaged.getKeysCount() > 0) {
+    if (!defective.isEmpty()) {
       LOG.warn(
-          "The open extentId={} has replicaCount={} missing, short or corrupt replicas",
+          "The unattended extentId={} has replicaCount={} missing, short or corrupt replicas",
           "%016x".formatted(extentId),
-          damaged.getKeysCount());
+          defective.size());
+      var damaged = ReplicaKeyList.newBuilder();
+      defective.forEach(
+          each -> damaged.addKeys(Placements.createKey(extentId, each.getReplicaId())));
       log.propose(CatalogCommand.newBuilder().setMarkDamaged(damaged));
     }
-    if (damaged.getKeysCount() > 0 || planner.needsRepair(row)) {
-      sessions.expireIfCutOff(row.getSessionId());
-      tasks.scheduleIfAbsent(extentId);
+    if (!defective.isEmpty() || planner.needsRepair(row)) {
+      scheduleTask(row);
     }
+  }
+
+  private void requestCopies(List<ExtentRow> rows, SetMultimap<Long, Long> unjudgedIds) {
+    shortReplicaIds = unjudgedIds;
+    tasks.setShortReplicas(unjudgedIds);
+    rows.stream()
+        .filter(row -> unjudgedIds.containsKey(ExtentRows.getId(row)) && !log.isClosed())
+        .forEach(this::scheduleTask);
+  }
+
+  private void scheduleTask(ExtentRow row) {
+    sessions.expireIfCutOff(row.getSessionId());
+    tasks.scheduleIfAbsent(ExtentRows.getId(row));
+  }
+
+  private static List<Replica> listDefectiveReplicas(
+      ExtentRow row, long replicaLength, ReplicaInspection inspection) {
+    return listReplicas(row).stream()
+        .filter(replica -> !ExtentRows.isDamaged(row, replica))
+        .filter(replica -> isDefective(row, replica, replicaLength, inspection))
+        .toList();
   }
 
   private static boolean isDefective(

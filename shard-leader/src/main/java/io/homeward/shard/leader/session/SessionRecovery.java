@@ -49,6 +49,19 @@ public final class SessionRecovery {
                     .increment());
   }
 
+  /**
+   * Returns the extent's unreleased ranges in ascending order. Fails if any shard is unreachable.
+   */
+  public CompletableFuture<List<ByteRange>> listCommittedRanges(long extentId) {
+    return callAllShards(shardId -> environment.router().listUnreleasedRanges(shardId, extentId))
+        .thenApply(
+            rangesByShard ->
+                rangesByShard.stream()
+                    .flatMap(List::stream)
+                    .sorted(Comparator.comparingLong(ByteRange::getOffset))
+                    .toList());
+  }
+
   private CompletableFuture<Void> settleExtents(long sessionId) {
     return log.read(catalog -> catalog.listUnsettledExtentIds(sessionId, EXTENTS_PER_ROUND))
         .thenCompose(
@@ -60,14 +73,9 @@ public final class SessionRecovery {
   }
 
   private CompletableFuture<Void> settleExtent(long extentId) {
-    return callAllShards(shardId -> environment.router().listUnreleasedRanges(shardId, extentId))
+    return listCommittedRanges(extentId)
         .thenCompose(
-            rangesByShard -> {
-              List<ByteRange> owned =
-                  rangesByShard.stream()
-                      .flatMap(List::stream)
-                      .sorted(Comparator.comparingLong(ByteRange::getOffset))
-                      .toList();
+            owned -> {
               var recover =
                   RecoverExtent.newBuilder().setExtentId(extentId).addAllOwnedRanges(owned);
               return log.propose(CatalogCommand.newBuilder().setRecoverExtent(recover));

@@ -72,7 +72,7 @@ public final class TaskPlanner {
   /**
    * Plans for a sealed extent.
    *
-   * @param isAwaited a request waits for the extent's repair
+   * @param isAwaited a request waits for the extent's repair or its copy home
    * @param silentReplicaIds replicas that did not answer that request
    */
   Optional<Task> planSealed(ExtentRow row, boolean isAwaited, Set<Long> silentReplicaIds) {
@@ -104,7 +104,9 @@ public final class TaskPlanner {
       return planRepair(row, failed, isLastCopy ? TaskPriority.LAST_COPY : priority);
     }
     if (!isHome) {
-      return createTask(row, Action.RELOCATE, TaskPriority.NORMAL, List.of());
+      long sinceMillis = isAwaited ? 0 : row.getSealedAtMillis();
+      return createTask(
+          row, Action.RELOCATE, TaskPriority.NORMAL.createRank(sinceMillis), List.of());
     }
     return planMaintenance(row);
   }
@@ -175,9 +177,14 @@ public final class TaskPlanner {
    *
    * @param isAwaited a request waits for the extent's repair
    * @param silentReplicaIds replicas that did not answer that request
+   * @param shortReplicaIds replicas that may lack committed bytes
    */
   Optional<Task> planOpen(
-      ExtentRow row, CatalogReader catalog, boolean isAwaited, Set<Long> silentReplicaIds) {
+      ExtentRow row,
+      CatalogReader catalog,
+      boolean isAwaited,
+      Set<Long> silentReplicaIds,
+      Set<Long> shortReplicaIds) {
     if (isAwaited) {
       // A silent writer's session outlasts the request, so the request cannot wait for the seal.
       List<Replica> failed = listFailedReplicas(row, Duration.ZERO, silentReplicaIds);
@@ -188,7 +195,7 @@ public final class TaskPlanner {
     }
     return catalog.isSessionActive(row.getSessionId())
         ? planStream(row, catalog)
-        : planOrphaned(row);
+        : planOrphaned(row, shortReplicaIds);
   }
 
   private Optional<Task> planStream(ExtentRow row, CatalogReader catalog) {
@@ -218,8 +225,8 @@ public final class TaskPlanner {
   }
 
   /** Plans for an open extent whose session has expired, but cannot be recovered yet. */
-  private Optional<Task> planOrphaned(ExtentRow row) {
-    List<Replica> failed = listFailedReplicas(row, getShortRepairDelay(), Set.of());
+  private Optional<Task> planOrphaned(ExtentRow row, Set<Long> shortReplicaIds) {
+    List<Replica> failed = listFailedReplicas(row, getShortRepairDelay(), shortReplicaIds);
     return failed.isEmpty() ? Optional.empty() : planPrefixCopy(row, failed, TaskPriority.REPAIR);
   }
 
@@ -327,12 +334,16 @@ public final class TaskPlanner {
 
   private Optional<Task> createTask(
       ExtentRow row, Action action, TaskPriority priority, List<Replica> replaced) {
+    return createTask(row, action, priority.createRank(row.getSealedAtMillis()), replaced);
+  }
+
+  private Optional<Task> createTask(
+      ExtentRow row, Action action, long rank, List<Replica> replaced) {
     if (row.hasDisplacedLease() && action != Action.REPAIR) {
       return Optional.empty();
     }
     String region = ExtentRows.getRegion(row);
     var route = new Route(region, action == Action.RELOCATE ? homeRegion : region);
-    long rank = priority.createRank(row.getSealedAtMillis());
     return Optional.of(new Task(ExtentRows.getId(row), action, route, rank, 0, replaced));
   }
 

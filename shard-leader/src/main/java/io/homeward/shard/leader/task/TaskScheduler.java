@@ -1,5 +1,7 @@
 package io.homeward.shard.leader.task;
 
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.SetMultimap;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentRow;
@@ -61,6 +63,8 @@ public final class TaskScheduler {
   private final Map<Long, AwaitedRepair> awaitedRepairsByExtentId = new HashMap<>();
   private final Map<Route, Long> blockedUntilNanosByRoute = new HashMap<>();
 
+  private SetMultimap<Long, Long> shortReplicaIds = ImmutableSetMultimap.of();
+
   /** Extents for which a command of this scheduler is in flight. */
   private final Set<Long> proposedExtentIds = new HashSet<>();
 
@@ -100,6 +104,11 @@ public final class TaskScheduler {
     long untilNanos = environment.getNanoTime() + AWAITED_DURATION.toNanos();
     awaitedRepairsByExtentId.put(extentId, new AwaitedRepair(untilNanos, silentReplicaIds));
     reschedule(extentId);
+  }
+
+  /** Names the replicas of open extents that may lack committed bytes, by extent id. */
+  public void setShortReplicas(SetMultimap<Long, Long> replicaIds) {
+    shortReplicaIds = replicaIds;
   }
 
   /** Returns whether the extent has a running rebuild, and is awaited or survives no loss. */
@@ -344,7 +353,12 @@ public final class TaskScheduler {
     boolean isAwaited = awaitedRepairsByExtentId.containsKey(extentId);
     return row.getSealed()
         ? planner.planSealed(row, isAwaited, getSilentReplicaIds(extentId))
-        : planner.planOpen(row, log.getLocalState(), isAwaited, getSilentReplicaIds(extentId));
+        : planner.planOpen(
+            row,
+            log.getLocalState(),
+            isAwaited,
+            getSilentReplicaIds(extentId),
+            shortReplicaIds.get(extentId));
   }
 
   private Set<Long> getSilentReplicaIds(long extentId) {

@@ -2,9 +2,11 @@ package io.homeward.shard.leader.write;
 
 import com.google.common.collect.Comparators;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.protocol.erasure.ErasureResult;
 import io.homeward.protocol.index.Command;
@@ -29,11 +31,15 @@ public final class UploadExpiry implements Cancellable {
   private static final Duration SETTINGS_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int PAGE_SIZE = 256;
 
+  /** Only gateways that have yet to hear of feature version 5 add to what these scans find. */
+  private static final int RESULT_SCAN_COUNT = 3;
+
   private final IndexRouter router;
   private final Scheduler scheduler;
   private final ReplicatedGroup<Command, CommandResult> group;
   private final Duration configuredExpiry;
   private long nextNumber;
+  private int cleanScanCount;
   private boolean isCancelled;
 
   public UploadExpiry(
@@ -55,8 +61,9 @@ public final class UploadExpiry implements Cancellable {
 
   /** Expires a page of uploads, with the records of destroyed objects whatever their age. */
   public CompletableFuture<QueryResult> eraseRecords(long startNumber) {
-    return group
-        .read(store -> UploadTable.readUploads(store, startNumber, PAGE_SIZE))
+    return (startNumber == 0 ? eraseCompletionResults() : CompletableFuture.completedFuture(null))
+        .thenCompose(
+            _ -> group.read(store -> UploadTable.readUploads(store, startNumber, PAGE_SIZE)))
         .thenCompose(
             page ->
                 // Only a current map shows that a bucket was deleted a moment ago.
@@ -74,6 +81,21 @@ public final class UploadExpiry implements Cancellable {
                 QueryResult.newBuilder()
                     .setErasure(ErasureResult.newBuilder().setNextNumber(number))
                     .build());
+  }
+
+  private CompletableFuture<?> eraseCompletionResults() {
+    if (router.getClusterView().getSnapshot().featureVersion() < FeatureVersion.V5) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return group
+        .readInBackground(ReadSize.MANY_ROWS, ShardQueries::hasCompletionResults)
+        .thenCompose(
+            isNeeded -> {
+              cleanScanCount = isNeeded ? 0 : cleanScanCount + 1;
+              return isNeeded
+                  ? group.propose(Command.newBuilder().setEraseCompletionResults(true).build())
+                  : CompletableFuture.completedFuture(null);
+            });
   }
 
   private Duration getExpiry() {
@@ -101,6 +123,9 @@ public final class UploadExpiry implements Cancellable {
   private void scheduleRotation(long startNanos) {
     Duration remaining = getRotationInterval().minusNanos(scheduler.getNanoTime() - startNanos);
     if (!remaining.isPositive()) {
+      if (!isCancelled && cleanScanCount < RESULT_SCAN_COUNT) {
+        eraseCompletionResults();
+      }
       expirePage();
     } else if (!isCancelled) {
       scheduler.schedule(
@@ -151,7 +176,7 @@ public final class UploadExpiry implements Cancellable {
               upload.getCompletedObject().getLastModifiedMillis());
       if (changedMillis < oldestMillis
           || ((isErasing || changedMillis < oldestCompletionMillis)
-              && ShardQueries.isObjectGone(group.getLocalState(), upload))
+              && ShardQueries.hasDeletedData(group.getLocalState(), upload))
           || snapshot
               .findBucket(upload.getBucketId())
               .filter(

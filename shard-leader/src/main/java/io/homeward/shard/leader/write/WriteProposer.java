@@ -202,7 +202,8 @@ public final class WriteProposer {
       Function<ExtentTails, List<Integer>> listPartNumbers) {
     CompletableFuture<Redundancy> check =
         loop.createCatalogClient()
-            .checkRedundancy(fragments, inspectedReplicas)
+            .checkRedundancy(
+                fragments, inspectedReplicas, write.getCompleteUpload().getRequiresHome())
             .exceptionally(_ -> Redundancy.UNKNOWN);
     // A check waits over 1 s for a silent node. The gateway repeats a refused write, but not one
     // that has passed its deadline.
