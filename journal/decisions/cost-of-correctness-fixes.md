@@ -1,6 +1,6 @@
-# What the fixes of 0.3.0 cost in speed
+# What bug fixes cost in speed
 
-The fixes were measured together, not one by one. Release 0.2.0 and a later commit ran alternately, three
+The fixes of 0.3.0 were measured together, not one by one. Release 0.2.0 and a later commit ran alternately, three
 times each, on a virtual machine with 32 cores that ran nothing else. Each cell lists the runs in order.
 
 ## Up to b195550: disks, histories, S3 answers and client memory
@@ -94,3 +94,12 @@ were refused more often, and the cause of that difference was not found. In a se
 ## Not measured
 
 Copies after ac1be0f, and reads after 26f42e2. Any load near the full size of [performance](../../docs/performance.md).
+
+## The first fixes after 0.4.0
+
+`benchmarks/upload-cost.sh "20KB 3000"` on tmpfs, for 15 s after 40 s of warm-up, alternating on a quiet machine.
+
+| Figure | 0.4.0 | `bb22ff74` |
+|---|---|---|
+| p99 over the round trip, ms | 28.3, 15.3, 18.1 | 15.3, 14.4, 15.3 |
+| Server CPU per upload, ms | 2.35, 2.16, 2.17 | 2.16, 2.27, 2.32 |

@@ -7,3 +7,31 @@
 3. Does any upload fail when a nearby node and a leader are killed, and one gateway runs at half its speed?
 
 A smaller cluster cannot answer them: the tail comes from the few slowest of many machines, and from their network at this rate.
+
+## Method
+
+The machines, link and phases are those of [0.4.0's tables](where-the-time-goes.md): 5 index nodes, 48 nearby nodes, 22 home storage nodes, real disks, production's
+defaults, and 180 ms at 10 Gbps. Each series has its own set of shared virtual machines, so **only runs of one series can be compared.** "+N" is ms over 180.
+
+The limit of an upload is the sum of its bare echoes under the run's own load (the client's hop, the replicas' hop, the link's excess and the index's hop) and of two syncs.
+For the p99 it is the sum of their p99s, which is only a scale, since percentiles do not add.
+
+## First series: before any change
+
+Release 0.4.0 and then `1e05038f`, which has this release's first bug fixes, ran once each, with 16 load machines. The figures are `1e05038f`'s, with 0.4.0's in brackets.
+
+| Phase | Took | Limit | Half; 90%; last machine | Until the 90% | Why the last were last |
+|---|---|---|---|---|---|
+| Uploads at 60,000/s and 25 Gbps | **13.9% failed** (11.6%), nearly all with `SlowDown`. Typical +333 (+348). | None refused; +48 | p99 of the nearby write: 1.9; 2.9; 3.6 s | Node 19% (7% in the kernel), tunnels and other processes 19%, stolen 19%, idle 43%. Waiting, means: the nearby write 220 ms, of which the disks 32; the link +30; the index 48. | No tail of machines: nearly all were at their network's ceiling, and from the 40th second the disks stalled. |
+| 20,000/s and 8.3 Gbps | Typical +36 (+38); slowest 1% +184 (+240); none failed | +18 (of 0.4.0's run) | | The nearby write 12 ms; the link +9; the index 14 | |
+| 60,000/s of 1 KB | 2.0% refused (0.2%). Typical +87 (+53). | +19 (of 0.4.0's run) | | The index 32 to 111 ms | One leader's thread was saturated. |
+| Drain | Not finished after 150 s (165 s), at 8.1 Gbps (7.4) | 10 Gbps | | Node 3%, idle 78% | Not examined; the home's machines had echoes of 138 ms at the p99. |
+
+The nodes took 94 cores (95) for 52,000 uploads/s. So the bug fixes cost nothing that these runs can show. These machines were worse than those of 0.4.0's second table, and showed four ceilings:
+
+| Ceiling | Measurement | Consequence |
+|---|---|---|
+| **A machine's network** | One thread carries all of its traffic: about 2.1 Gbps in and 1.6 out on a good machine, and 1.0 and 0.9 on those that lose three or four cores to their hosts. The region received 82 Gbps, and sent 2.5 bytes of replicas per accepted byte, with 3,500 hedges per second. | The earlier conclusion, that idle cores mean a mere wait, was incomplete. The cores are idle because the network is full. |
+| **The hosts' disks** | In both runs they took 10.3 GB/s for about 40 s, and then stalled down to 7.7. The mean sync of a replica rose from 4 to 75–110 ms. | Three copies need 9.4 GB/s, so no admission rule can carry this burst. |
+| **A leader's `shard` thread** | About 48 µs per commit, or 0.7 cores at 15,000/s. On a machine that lost two or three cores, its queue and apply took 50 to 140 ms each for seconds, against 3 ms on the other leaders. | The index refuses at 60,000/s on such machines. |
+| **The load machines** | Two of the 16 could not send their 1.6 Gbps. Their echoes took 300 to 380 ms at the median, and their uploads 3 and 11 s. | An instrument's fault. Later series use 32 machines of half the size. |
