@@ -20,6 +20,8 @@ ALL_STATES = (*BUSY_STATES, "cpu_idle", "cpu_iowait", "cpu_steal")
 SLOWEST_COUNT = 3
 # A machine has finished its part of the drain when less than this share of its bytes is left.
 FINISHED_SHARE = 0.001
+# The role that sends each hop's echo, and the echo's kind.
+UPLOAD_HOPS = (("load", "local"), ("gateway", "local"), ("gateway", "distant"), ("index", "local"))
 
 
 @dataclass
@@ -160,6 +162,22 @@ def get_drain_seconds(machine: Interval) -> float | None:
     return None
 
 
+def print_upload_limit(groups: dict[str, list[Interval]]) -> None:
+    """Prints the sum of the bare echoes on an upload's path, which excludes its two syncs."""
+    hops = [
+        [
+            millis
+            for group, members in groups.items()
+            if role in group
+            for member in members
+            for millis in member.get_echoes(kind)
+        ]
+        for role, kind in UPLOAD_HOPS
+    ]
+    median, p99 = (sum(get_percentile(hop, share) for hop in hops) for share in (0.5, 0.99))
+    print(f"Echoes on an upload's path, sum of the p50s / of the p99s: {median:.1f} / {p99:.1f} ms")
+
+
 def print_phase(name_file: Path, machines: list[Interval]) -> None:
     name = name_file.read_text().strip()
     start, end = map(float, name_file.with_suffix(".times").read_text().split())
@@ -179,6 +197,8 @@ def print_phase(name_file: Path, machines: list[Interval]) -> None:
         else:
             print_slowest("p99 of the nearby write in ms", members, get_sync_p99_millis)
         print_utilization([member for member in members if len(member.samples) > 1])
+    if not name.startswith("0 "):
+        print_upload_limit(groups)
     synced_rate = sum(
         member.get_rate("relocation_synced_bytes_total")
         for members in groups.values()

@@ -22,7 +22,7 @@ Release 0.4.0 and then `1e05038f`, which has this release's first bug fixes, ran
 
 | Phase | Took | Limit | Half; 90%; last machine | Until the 90% | Why the last were last |
 |---|---|---|---|---|---|
-| Uploads at 60,000/s and 25 Gbps | **13.9% failed** (11.6%), nearly all with `SlowDown`. Typical +333 (+348). | None refused; +48 | p99 of the nearby write: 1.9; 2.9; 3.6 s | Node 19% (7% in the kernel), tunnels and other processes 19%, stolen 19%, idle 43%. Waiting, means: the nearby write 220 ms, of which the disks 32; the link +30; the index 48. | No tail of machines: nearly all were at their network's ceiling, and from the 40th second the disks stalled. |
+| Uploads at 60,000/s and 25 Gbps | **13.9% failed** (11.6%), nearly all with `SlowDown`. Typical +333 (+348). | None refused; +49 | p99 of the nearby write: 1.9; 2.9; 3.6 s | Node 19% (7% in the kernel), tunnels and other processes 19%, stolen 19%, idle 43%. Waiting, means: the nearby write 220 ms, of which the disks 32; the link +30; the index 48. | No tail of machines: nearly all were at their network's ceiling, and from the 40th second the disks stalled. |
 | 20,000/s and 8.3 Gbps | Typical +36 (+38); slowest 1% +184 (+240); none failed | +18 (of 0.4.0's run) | | The nearby write 12 ms; the link +9; the index 14 | |
 | 60,000/s of 1 KB | 2.0% refused (0.2%). Typical +87 (+53). | +19 (of 0.4.0's run) | | The index 32 to 111 ms | One leader's thread was saturated. |
 | Drain | Not finished after 150 s (165 s), at 8.1 Gbps (7.4) | 10 Gbps | | Node 3%, idle 78% | Not examined; the home's machines had echoes of 138 ms at the p99. |
