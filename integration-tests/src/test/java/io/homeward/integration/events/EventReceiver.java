@@ -23,7 +23,7 @@ public final class EventReceiver implements AutoCloseable {
   record Request(String authorization, JsonNode records) {}
 
   final List<Request> requests = new CopyOnWriteArrayList<>();
-  volatile int statusCode = 204;
+  public volatile int statusCode = 204;
   private final HttpServer server;
 
   public EventReceiver() throws IOException {

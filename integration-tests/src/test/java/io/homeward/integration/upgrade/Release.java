@@ -10,7 +10,7 @@ import java.util.List;
 
 /** A built checkout of a release. */
 public record Release(Path checkout) {
-  static final String PREVIOUS_VERSION = "0.3.0";
+  static final String PREVIOUS_VERSION = "0.4.0";
 
   /**
    * Builds the previous release from the git history into {@code target/releases} once, unless

@@ -17,12 +17,14 @@ import io.homeward.integration.harness.CommandResult;
 import io.homeward.integration.harness.TestCluster;
 import io.homeward.integration.harness.TestFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -37,6 +39,7 @@ class RollingUpgradeIT {
   private static final int WRITES_PER_PHASE = 30;
 
   private Release oldRelease;
+  @AutoClose private FeatureBuckets features;
 
   @RegisterExtension
   final TestCluster cluster =
@@ -44,11 +47,14 @@ class RollingUpgradeIT {
           "--regions=sin,usw",
           "--home-nodes=5",
           "--nodes-per-region=5",
+          "--index-regions=usw",
+          "--set=encryption.master_key_file=../../master.key",
           "--set=extents.grace_period=5s",
           "--set=consensus.snapshot_interval_bytes=64KiB") {
         @Override
         protected void prepareDirectory(Path directory) throws IOException, InterruptedException {
           oldRelease = Release.buildPrevious();
+          Files.writeString(directory.resolve("master.key"), "0123456789abcdef".repeat(4));
         }
 
         // The old release creates and starts the cluster.
@@ -64,18 +70,33 @@ class RollingUpgradeIT {
 
   @Test
   @Timeout(value = 20, unit = TimeUnit.MINUTES)
-  void upgradesUnderLoadAndThenRefusesTheOldRelease() {
+  void upgradesUnderLoadAndThenRefusesTheOldRelease() throws IOException {
+    features = new FeatureBuckets(cluster);
+    features.configureBuckets();
     writeAndReadAtEveryGateway("old");
     Runnable completeUpload = startMultipartUpload("multipart");
     BenchTarget target =
         BenchTarget.readClusterFile(cluster.getDirectory().resolve(ClusterFile.NAME));
-    try (var load = CheckedWorkload.start(target, WorkloadOptions.DEFAULTS.withRate(15))) {
+    WorkloadOptions options = WorkloadOptions.DEFAULTS.withRate(15);
+    try (var load = CheckedWorkload.start(target, options);
+        var versionLoad =
+            CheckedWorkload.start(
+                target.withBucket(FeatureBuckets.VERSIONED_BUCKET),
+                options.withSizes(200_000, 0.01).withVersions(true))) {
       load.awaitAcknowledgedWrites(WRITES_PER_PHASE);
 
-      String failingOnLastNode = "[ \"$HOMEWARD_NODE\" != " + LAST_NODE + " ] && ";
-      assertThat(runRollingRestart(failingOnLastNode).errors())
-          .contains("--command failed for node=" + LAST_NODE);
+      // Each home runs one release, so all calls between the homes cross releases.
+      upgradeNodesBefore("usw-1");
+      assertUpgradeWaitsFor(cluster.listNodeNames("usw").toArray(String[]::new));
+      features.acceptEvents();
+      features.failOverBuckets();
+      writeAndReadAtEveryGateway("split");
+      features.waitForPutEvents(expectedObjects.keySet());
+      changeKeysAt(LAST_NODE);
+
+      upgradeNodesBefore(LAST_NODE);
       assertUpgradeWaitsFor(LAST_NODE);
+      features.refuseEvents();
       writeAndReadAtEveryGateway("mixed");
       changeKeysAt(LAST_NODE);
 
@@ -94,12 +115,17 @@ class RollingUpgradeIT {
           "the latest feature version",
           () -> assertThat(getFeatureVersion()).isEqualTo(FeatureVersion.LATEST));
       changeKeysAt(LAST_NODE);
+      features.acceptEvents();
+      features.failOverBuckets();
       load.awaitAcknowledgedWrites(WRITES_PER_PHASE);
 
-      WorkloadResult result = load.finish();
-      System.out.println("Outcomes: " + result.countOutcomes());
-      result.assertConsistent();
+      for (CheckedWorkload workload : List.of(load, versionLoad)) {
+        WorkloadResult result = workload.finish();
+        System.out.println("Outcomes: " + result.countOutcomes());
+        result.assertConsistent();
+      }
     }
+    features.waitForPutEvents(expectedObjects.keySet());
     completeUpload.run();
     writeAndReadAtEveryGateway("new");
     assertThat(cluster.getStatus().required("warnings").toString().contains("key rotate"))
@@ -110,6 +136,7 @@ class RollingUpgradeIT {
     assertOldReleaseIsRefused();
 
     cluster.waitForHealthyGroups();
+    features.waitForStandbys();
     cluster.waitForCleanFsck();
     writeAndReadAtEveryGateway("final");
   }
@@ -136,6 +163,11 @@ class RollingUpgradeIT {
     cluster.waitUntilReady();
   }
 
+  private void upgradeNodesBefore(String nodeName) {
+    assertThat(runRollingRestart("[ \"$HOMEWARD_NODE\" != " + nodeName + " ] && ").errors())
+        .contains("--command failed for node=" + nodeName);
+  }
+
   private CommandResult runRollingRestart(String commandPrefix) {
     String command =
         "%sHOMEWARD_SKIP_BUILD=1 '%s' dev restart \"$HOMEWARD_NODE\" --dir '%s'"
@@ -155,7 +187,7 @@ class RollingUpgradeIT {
                   node -> {
                     boolean isOld = List.of(oldNodeNames).contains(node.required("name").asText());
                     assertThat(node.required("supported_feature_version").asInt())
-                        .isEqualTo(isOld ? FeatureVersion.V3 : FeatureVersion.LATEST);
+                        .isEqualTo(isOld ? FeatureVersion.V4 : FeatureVersion.LATEST);
                     assertThat(node.required("version").asText())
                         .matches(
                             isOld
@@ -165,9 +197,9 @@ class RollingUpgradeIT {
           assertThat(status.required("warnings").toString())
               .contains("removed: " + String.join(", ", oldNodeNames) + ".");
         });
-    assertThat(getFeatureVersion()).isEqualTo(FeatureVersion.V3);
+    assertThat(getFeatureVersion()).isEqualTo(FeatureVersion.V4);
     assertThat(cluster.run("status").output())
-        .contains("VERSION", Release.PREVIOUS_VERSION, "Feature version: " + FeatureVersion.V3);
+        .contains("VERSION", Release.PREVIOUS_VERSION, "Feature version: " + FeatureVersion.V4);
   }
 
   private int getFeatureVersion() {
