@@ -3,7 +3,6 @@ package io.homeward.cluster;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
-import com.google.protobuf.UInt32Value;
 import com.google.protobuf.UInt64Value;
 import io.homeward.cluster.map.UpgradeBarrier;
 import io.homeward.protocol.cluster.AnnouncementResponse;
@@ -12,6 +11,7 @@ import io.homeward.protocol.cluster.BootstrapResponse;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.FeatureRequest;
 import io.homeward.protocol.cluster.FeatureResponse;
+import io.homeward.protocol.cluster.FeatureState;
 import io.homeward.protocol.cluster.HeartbeatRequest;
 import io.homeward.protocol.cluster.HeartbeatResponse;
 import io.homeward.protocol.cluster.HistoryRequest;
@@ -81,13 +81,13 @@ public final class ClusterMethods {
           Empty.parser());
 
   /** See {@link UpgradeBarrier}, which recognizes releases before 0.4.0 by its absence. */
-  public static final RpcMethod<Empty, UInt32Value> GET_FEATURE_VERSION =
+  public static final RpcMethod<Empty, FeatureState> GET_FEATURE_VERSION =
       new RpcMethod<>(
           209,
           "cluster.getFeatureVersion",
           Callers.CERTIFICATE_HOLDERS,
           Empty.parser(),
-          UInt32Value.parser());
+          FeatureState.parser());
 
   /** Since feature version 4. Opens a replica of the map, which a forced resume makes a voter. */
   public static final RpcMethod<Empty, Empty> OPEN_MAP_REPLICA =

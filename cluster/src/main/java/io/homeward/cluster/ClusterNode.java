@@ -39,7 +39,6 @@ import io.homeward.cluster.topology.Topology;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.DiskUsage;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Cancellable;
@@ -56,7 +55,6 @@ import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcServer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -356,16 +354,9 @@ public final class ClusterNode implements AutoCloseable {
         .setIsStorageFailed(disk.isStorageFailed())
         .setFreeBytes(disk.freeBytes())
         .setStoredBytes(disk.storedBytes())
-        .putAllFailureSecondsByGroupId(
-            copy.getFeatureVersion() >= FeatureVersion.V4
-                ? failedReplicas.measureFailures(scheduler.getNanoTime())
-                : Map.of())
-        .setLeaderRequestRate(
-            copy.getFeatureVersion() >= FeatureVersion.V4
-                ? groups.pollLeaderRequestRate(scheduler.getNanoTime())
-                : 0)
-        .addAllDelays(
-            copy.getFeatureVersion() >= FeatureVersion.V4 ? slowness.getDelays() : List.of())
+        .putAllFailureSecondsByGroupId(failedReplicas.measureFailures(scheduler.getNanoTime()))
+        .setLeaderRequestRate(groups.pollLeaderRequestRate(scheduler.getNanoTime()))
+        .addAllDelays(slowness.getDelays())
         .addAllLedGroupIds(groups.getLedGroupIds());
   }
 }

@@ -9,12 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.FeatureVersion;
-import io.homeward.protocol.cluster.AccessKey;
-import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.ClusterMap;
-import io.homeward.protocol.cluster.Grant;
 import io.homeward.protocol.cluster.VersioningState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,21 +89,6 @@ class BucketSettingsTest {
     cluster.scheduler.await(setVersioning(cluster, 6, VERSIONING_STATE_SUSPENDED));
 
     assertThat(listShardSettings(cluster)).containsOnly(getSettings(cluster, 6));
-  }
-
-  @Test
-  void refusesSettingsAndTheActionDeleteVersionBelowFeatureVersion4() {
-    // Node 10 never starts, and so holds the feature version back.
-    var cluster = new SimulatedCluster(createMap(FeatureVersion.V3), 1, node -> node.getId() != 10);
-    AccessKey key =
-        AccessKey.newBuilder()
-            .addGrants(Grant.newBuilder().setBucket("*").addActions(Action.ACTION_DELETE_VERSION))
-            .build();
-
-    assertThat(cluster.awaitFailure(setVersioning(cluster, 6, VERSIONING_STATE_ENABLED)))
-        .isEqualTo(Reason.INVALID_ARGUMENT);
-    assertThat(cluster.awaitFailure(cluster.getAccessKeys(1).createKey(key)))
-        .isEqualTo(Reason.INVALID_ARGUMENT);
   }
 
   @ParameterizedTest

@@ -24,13 +24,13 @@ class FeatureUpgradeTest {
   private static final ClusterMap MAP = TestMaps.createMap(5, 1, "sin", "usw");
   private static final Node LAST_NODE = TestMaps.createNode(11, "usw", 6, false);
 
-  private SimulatedCluster cluster = createCluster(FeatureVersion.V3);
+  private SimulatedCluster cluster = createCluster(FeatureVersion.V4);
 
   @Test
   void waitsForANodeThatIsDownOrRunsThePreviousRelease() {
     assertVersionStays();
 
-    addLastNode(_ -> FeatureVersion.V3);
+    addLastNode(_ -> FeatureVersion.V4);
     assertVersionStays();
 
     cluster.startNode(LAST_NODE);
@@ -53,17 +53,17 @@ class FeatureUpgradeTest {
   @Test
   void waitsForANodeThatIsRolledBackBeforeItMarksItsDataDirectory() {
     addLastNode(
-        preparedVersion -> preparedVersion == 0 ? FeatureVersion.LATEST : FeatureVersion.V3);
+        preparedVersion -> preparedVersion == 0 ? FeatureVersion.LATEST : FeatureVersion.V4);
 
     cluster.scheduler.runFor(Duration.ofSeconds(30));
 
     assertThat(cluster.formatVersions).containsEntry(1, FeatureVersion.LATEST);
-    assertThat(cluster.getSnapshot(1).featureVersion()).isEqualTo(FeatureVersion.V3);
+    assertThat(cluster.getSnapshot(1).featureVersion()).isEqualTo(FeatureVersion.V4);
   }
 
   @Test
   void logsTheVersionOfTheBarrierWithoutTheNodeThatIsDown() {
-    cluster = createCluster(FeatureVersion.V2);
+    cluster = createCluster(FeatureVersion.V3);
     for (int nodeId = 1; nodeId <= 10; nodeId++) {
       SimulatedNetwork.Endpoint endpoint = cluster.getEndpoint(nodeId);
       new UpgradeBarrier(
@@ -73,7 +73,7 @@ class FeatureUpgradeTest {
               endpoint,
               _ -> {},
               new Random(1))
-          .pass(FeatureVersion.V2, List.of());
+          .pass(FeatureVersion.V3, List.of());
     }
 
     cluster.waitUntil(() -> cluster.getSnapshot(10).featureVersion() == FeatureVersion.LATEST, 60);
@@ -96,10 +96,10 @@ class FeatureUpgradeTest {
   private void assertVersionStays() {
     cluster.scheduler.runFor(Duration.ofSeconds(30));
 
-    assertThat(cluster.getSnapshot(1).featureVersion()).isEqualTo(FeatureVersion.V3);
+    assertThat(cluster.getSnapshot(1).featureVersion()).isEqualTo(FeatureVersion.V4);
     assertThat(cluster.formatVersions.values())
         .as("a rollback stays possible")
-        .containsOnly(FeatureVersion.V3);
+        .containsOnly(FeatureVersion.V4);
   }
 
   /** Starts a node that only answers the leader, with a function of the prepared version. */

@@ -123,8 +123,8 @@ class LostHomeTest {
   void removesOneOfTwoDestroyedHomesDuringAnUpgrade() {
     ClusterMap.Builder map =
         TestMaps.createMap(5, 1, "sin", "fra", "syd").toBuilder()
-            .setFeatureVersion(FeatureVersion.V3)
-            .setFormatVersion(FeatureVersion.V3);
+            .setFeatureVersion(FeatureVersion.V4)
+            .setFormatVersion(FeatureVersion.V4);
     map.getNodesBuilderList().subList(5, 15).forEach(node -> node.addRoles(Role.ROLE_INDEX));
     for (String region : List.of("fra", "syd")) {
       InitialMap.addShards(map, region, 1, InitialMap.getIndexNodes(map, region));

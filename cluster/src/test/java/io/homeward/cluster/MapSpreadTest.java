@@ -11,7 +11,6 @@ import io.homeward.cluster.testing.TestEnvironments;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FailureDomains;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.MapSpread;
 import io.homeward.consensus.WitnessReport;
 import io.homeward.protocol.cluster.AccessKey;
@@ -68,22 +67,6 @@ class MapSpreadTest {
     runFor(90);
 
     assertThat(countVoters()).containsExactly(entry("sin", 5));
-  }
-
-  @Test
-  void spreadsVotersOnlyFromFeatureVersion4() {
-    start(
-        THREE_HOMES.toBuilder()
-            .setFeatureVersion(FeatureVersion.V3)
-            .setFormatVersion(FeatureVersion.V3)
-            .build(),
-        node -> node.getId() != 10);
-    runFor(60);
-    assertThat(countVoters()).containsExactly(entry("sin", 5));
-
-    cluster.startNode(THREE_HOMES.getNodes(9));
-
-    waitForSpread();
   }
 
   @Test

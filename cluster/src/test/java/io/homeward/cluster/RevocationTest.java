@@ -129,28 +129,6 @@ class RevocationTest {
     assertThat(creation).isCompleted();
   }
 
-  /** A gateway of release 0.3.0 refuses an ambiguous host only if its map has the bucket. */
-  @Test
-  void fencesMapsWithoutANewBucketDuringAnUpgrade() {
-    var map = TestMaps.createMap(5, 2, "sin", "usw").toBuilder();
-    // Node 10 never starts, and so holds the feature version back.
-    var upgrading =
-        new SimulatedCluster(
-            FeatureVersion.setVersion(map, FeatureVersion.V3).build(),
-            1,
-            node -> node.getId() != 10);
-    upgrading.shards.unreachableShardIds.add(2);
-    upgrading.scheduler.schedule(
-        Duration.ofSeconds(5), upgrading.shards.unreachableShardIds::clear);
-    long oldVersion = upgrading.getSnapshot(1).getVersion();
-
-    upgrading.scheduler.await(upgrading.getBuckets(1).createBucket("media", ""));
-
-    assertThat(upgrading.shards.minimumVersions.getOrDefault(2, 0L))
-        .as("the minimum map version after the creation")
-        .isGreaterThan(oldVersion);
-  }
-
   @Test
   void waitsForAShardThatElectsALeader() {
     AccessKey key = createKey(ADMIN_TEMPLATE);

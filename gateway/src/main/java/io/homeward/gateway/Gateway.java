@@ -297,11 +297,6 @@ public final class Gateway implements ObjectStore {
   }
 
   @Override
-  public boolean allowsVersioning() {
-    return versions.isSupported();
-  }
-
-  @Override
   public boolean encryptsByDefault(Bucket bucket) {
     return context.keys().encryptsByDefault(bucket);
   }
@@ -408,8 +403,7 @@ public final class Gateway implements ObjectStore {
   @Override
   public CompletableFuture<ListPage> listVersions(
       BucketAccess access, ListQuery query, String versionMarker) {
-    return new VersionLister(index, indexAccess, versions)
-        .listVersions(access, query, versionMarker);
+    return new VersionLister(index, indexAccess).listVersions(access, query, versionMarker);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.homeward.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.gateway.common.GatewaySettings;
@@ -17,20 +16,6 @@ class VersionReadTest {
   @BeforeEach
   void putObject() {
     fixture.putObject("key", new byte[1]);
-  }
-
-  @Test
-  void sendsNoNewFieldAndNeedsTheCurrentMapBelowFeatureVersion4() {
-    fixture.view.update(map -> map.setFeatureVersion(FeatureVersion.V3));
-
-    readVersion(fixture.getAccess(), VersionNames.NULL);
-
-    assertThat(fixture.index.lastLookup.hasVersionId()).isFalse();
-    assertThat(fixture.index.lastLookup.getReturnsDeleteMarker()).isFalse();
-    assertThat(fixture.index.lastLookupBucket.principalId()).isZero();
-    assertThatThrownBy(
-            () -> readVersion(fixture.getAccess(), VersionNames.formatNumber(1, "key", 7)))
-        .hasMessageContaining("feature version 4");
   }
 
   @Test

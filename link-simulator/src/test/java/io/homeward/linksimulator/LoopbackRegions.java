@@ -159,7 +159,7 @@ final class LoopbackRegions implements AutoCloseable, PeerDirectory {
   }
 
   void enableDetours(LinkSettings settings) {
-    nodes.forEach(node -> node.enableDetours(settings, () -> true));
+    nodes.forEach(node -> node.enableDetours(settings));
   }
 
   /** A node registers the gauge once it has found a forwarder. */

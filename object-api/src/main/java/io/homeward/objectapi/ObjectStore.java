@@ -89,15 +89,12 @@ public interface ObjectStore {
   CompletableFuture<Void> setBucketPolicy(
       Bucket bucket, String policyJson, BucketChangeCaller caller);
 
-  /** Returns whether every node of the cluster supports versioned buckets. */
-  boolean allowsVersioning();
-
   /** Returns whether an upload to {@code bucket} is encrypted even if it does not ask for that. */
   boolean encryptsByDefault(Bucket bucket);
 
   /**
    * Completes once the change applies to every write and every public read. {@code change} may run
-   * several times, on any thread. Needs {@link #allowsVersioning}.
+   * several times, on any thread.
    */
   CompletableFuture<Void> changeBucketSettings(
       Bucket bucket, Consumer<BucketSettings.Builder> change, BucketChangeCaller caller);
@@ -156,7 +153,7 @@ public interface ObjectStore {
 
   /**
    * Replaces the tags of the version {@code versionName}, and returns an info that only identifies
-   * it. Needs {@link #allowsVersioning}.
+   * it.
    */
   CompletableFuture<ObjectInfo> setObjectTags(
       BucketAccess access, String key, String versionName, List<Tag> tags);

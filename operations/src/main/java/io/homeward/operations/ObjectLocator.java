@@ -1,10 +1,7 @@
 package io.homeward.operations;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.collect.Sets;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.NodeHealth.Liveness;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.ObjectStoreException;
@@ -66,7 +63,7 @@ final class ObjectLocator {
     var bucketRef = new BucketRef(bucket.getId(), bucket.getHomeRegion(), snapshot.getVersion());
     var request = LookupRequest.newBuilder().setKey(name.key()).setIncludeFragments(true);
     if (!name.versionId().equals(VersionNames.CURRENT)) {
-      request.setVersionId(parseVersionId(name, snapshot, bucket));
+      request.setVersionId(parseVersionId(name, bucket));
     }
     LookupResult page = lookUpObject(name, bucketRef, request.build());
     long size = page.getInfo().getSize();
@@ -95,12 +92,7 @@ final class ObjectLocator {
     return new ObjectLocation(state, size, bucket.getHomeRegion(), extents);
   }
 
-  private static VersionId parseVersionId(
-      ObjectName name, ClusterSnapshot snapshot, Bucket bucket) {
-    checkArgument(
-        snapshot.featureVersion() >= FeatureVersion.V4,
-        "versionId=%s needs feature version 4. Finish the upgrade first.",
-        name.versionId());
+  private static VersionId parseVersionId(ObjectName name, Bucket bucket) {
     try {
       return VersionNames.parseName(bucket.getId(), name.key(), name.versionId());
     } catch (ObjectStoreException e) {

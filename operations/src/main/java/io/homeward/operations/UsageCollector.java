@@ -1,7 +1,6 @@
 package io.homeward.operations;
 
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.AdminMessages.BucketName;
@@ -28,12 +27,6 @@ record UsageCollector(OperationsContext context) {
   }
 
   private UsageInfo getUsage(ClusterSnapshot snapshot, Bucket bucket) {
-    if (snapshot.featureVersion() < FeatureVersion.V4) {
-      throw new AdminException(
-          AdminException.BAD_REQUEST,
-          "Usage needs feature_version=%d, but the cluster has %d. Finish the upgrade first."
-              .formatted(FeatureVersion.V4, snapshot.featureVersion()));
-    }
     if (snapshot.getShards(bucket.getHomeRegion()).isEmpty()) {
       throw new AdminException(
           AdminException.NOT_FOUND,
@@ -69,9 +62,6 @@ record UsageCollector(OperationsContext context) {
   /** Returns an empty list unless every shard answers. */
   private CompletableFuture<List<ShardUsage>> queryAllBuckets(
       ClusterSnapshot snapshot, String homeRegion) {
-    if (snapshot.featureVersion() < FeatureVersion.V4) {
-      return CompletableFuture.completedFuture(List.of());
-    }
     Query query = Query.newBuilder().setUsage(UsageRequest.getDefaultInstance()).build();
     return queryShards(snapshot, homeRegion, query).exceptionally(_ -> List.of());
   }

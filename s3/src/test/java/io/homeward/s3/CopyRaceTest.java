@@ -29,7 +29,6 @@ class CopyRaceTest {
   @ParameterizedTest
   @ValueSource(strings = {"clips/k", "clips/k?versionId=v0123456789abcdef"})
   void keepsTagsThatChangeDuringTheCopy(String source) {
-    server.store.hasFeatureVersion4 = true;
     var tag = Tag.newBuilder().setKey("state").setValue("keep").build();
     runBeforeCommits(1, () -> server.store.setObjectTags(null, "k", "", List.of(tag)));
 

@@ -41,7 +41,6 @@ class FormUploadTest {
 
   @Test
   void storesTheTagsOfItsField() {
-    server.store.hasFeatureVersion4 = true;
     fields.put(
         "tagging",
         "<Tagging>\r\n<TagSet><Tag><Key>é</Key><Value>b</Value></Tag></TagSet></Tagging>");

@@ -66,7 +66,7 @@ final class InMemoryObjectStore implements ObjectStore {
   record StoredObject(ObjectInfo info, ByteString bytes) {}
 
   final Map<String, AccessKey> accessKeys = new ConcurrentHashMap<>();
-  volatile boolean hasFeatureVersion4;
+
   final Map<String, Bucket> buckets = new ConcurrentHashMap<>();
 
   final NavigableMap<String, StoredObject> objects = new ConcurrentSkipListMap<>();
@@ -352,11 +352,6 @@ final class InMemoryObjectStore implements ObjectStore {
   @Override
   public Optional<ExpirationDate> findAbortDate(Bucket bucket, UploadInfo upload) {
     return Optional.empty();
-  }
-
-  @Override
-  public boolean allowsVersioning() {
-    return hasFeatureVersion4;
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.homeward.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,11 +13,6 @@ class LifecycleDocumentTest {
   private static final String TAG = "<Tag><Key>a</Key><Value></Value></Tag>";
 
   @RegisterExtension final TestServer server = new TestServer();
-
-  @BeforeEach
-  void upgradeCluster() {
-    server.store.hasFeatureVersion4 = true;
-  }
 
   @Test
   void returnsTheRulesToMinioClients() {

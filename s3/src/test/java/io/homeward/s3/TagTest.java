@@ -10,7 +10,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,11 +22,6 @@ class TagTest {
         "Resource": "arn:aws:s3:::clips/*"}]}""";
 
   @RegisterExtension final TestServer server = new TestServer();
-
-  @BeforeEach
-  void upgradeCluster() {
-    server.store.hasFeatureVersion4 = true;
-  }
 
   @Test
   void parsesTheHeaderAsAQuery() {

@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.function.Consumer;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,11 +40,6 @@ class TemporaryCredentialsTest {
       "{'Effect': 'Allow', 'Action': 's3:PutObject', 'Resource': 'arn:aws:s3:::clips/é/*'}";
 
   @RegisterExtension final TestServer server = new TestServer();
-
-  @BeforeEach
-  void raiseFeatureVersion() {
-    server.store.hasFeatureVersion4 = true;
-  }
 
   @ParameterizedTest
   @CsvSource({"s3:GetObject, 403, ", "s3:GetObject*, 200, 1"})
@@ -241,9 +235,6 @@ class TemporaryCredentialsTest {
     RawRequest signedForS3 = server.createRequest("POST", "/").setBody("Action=AssumeRole");
     assertThat(signedForS3.send().assertStatus(400).getText()).contains("/sts/aws4_request");
     signedForS3.omitSignature().send().assertStatus(403);
-
-    server.store.hasFeatureVersion4 = false;
-    assertError(() -> assumeRole(ROOT, _ -> {}), "NotImplemented");
   }
 
   private RawResponse sendWithToken(AwsSessionCredentials session, String token) {

@@ -69,12 +69,10 @@ class UploadValidationTest {
     "x-amz-content-sha256, STREAMING-UNSIGNED-PAYLOAD-TRAILER, 411, MissingContentLength",
     "x-amz-trailer, x-amz-checksum-crc32, 400, MalformedTrailerError",
     "x-amz-acl, public-read, 501, NotImplemented",
-    "x-amz-server-side-encryption, AES256, 501, NotImplemented",
     "x-amz-server-side-encryption, aws:kms, 501, NotImplemented",
     "x-amz-server-side-encryption, AES128, 400, InvalidArgument",
     "x-amz-server-side-encryption-aws-kms-key-id, alias, 400, InvalidArgument",
     "x-amz-server-side-encryption-context, e30=, 501, NotImplemented",
-    "x-amz-tagging, a=b, 501, NotImplemented",
     "x-amz-storage-class, GLACIER, 501, NotImplemented",
     "x-amz-write-offset-bytes, 5, 501, NotImplemented",
     "if-none-match, abc, 501, NotImplemented",
@@ -92,7 +90,6 @@ class UploadValidationTest {
   @ParameterizedTest
   @CsvSource({
     "PUT, /clips/k?legal-hold, 501, NotImplemented",
-    "PUT, /clips/k?tagging, 501, NotImplemented",
     "PUT, /clips/k?future, 501, NotImplemented",
     "PUT, /clips/k?partNumber=1, 501, NotImplemented",
     "PUT, /clips/k?partNumber=10001&uploadId=u, 400, InvalidArgument",
@@ -110,8 +107,6 @@ class UploadValidationTest {
     "GET, /clips?max-keys=-1, 400, InvalidArgument",
     "GET, /clips?continuation-token=%21&list-type=2, 400, InvalidArgument",
     "GET, /clips?object-lock, 404, ObjectLockConfigurationNotFoundError",
-    "DELETE, /clips?lifecycle, 501, NotImplemented",
-    "DELETE, /clips/k?tagging, 501, NotImplemented",
     "POST, /clips?delete, 400, MalformedXML",
     "POST, /clips/k?restore, 501, NotImplemented",
     "PATCH, /clips/k, 405, MethodNotAllowed"
@@ -269,7 +264,6 @@ class UploadValidationTest {
 
   /** The key is 32 zero bytes, and {@code X-Forwarded-Proto} stands for a proxy that ends TLS. */
   private RawRequest startPutWithCustomerKey() {
-    server.store.hasFeatureVersion4 = true;
     return startPut()
         .setBody(BODY)
         .setHeader("x-forwarded-proto", "https")

@@ -254,7 +254,7 @@ public final class NodeRuntime implements AutoCloseable {
     RpcNode rpc =
         shutdown.add("RPC", new RpcNode(rpcOptions, peers, authorizer, eventLoops, meters));
     rpc.setHistoryGuard(new HistoryGuard(mapCopy::getHistoryId, ClusterMethods.OPEN_METHOD_IDS));
-    rpc.enableDetours(config.links(), () -> mapCopy.getFeatureVersion() >= FeatureVersion.V4);
+    rpc.enableDetours(config.links());
     rpc.enableRequestTimeouts(() -> mapCopy.getFeatureVersion() >= FeatureVersion.V5);
     if (config.hasRole(NodeRole.INDEX)) {
       rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop);

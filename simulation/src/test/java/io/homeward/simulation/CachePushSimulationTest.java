@@ -34,7 +34,7 @@ class CachePushSimulationTest {
 
   private SimulatedCluster cluster;
   private List<CheckedClient> viewers;
-  private HeldUpgrade upgrade;
+
   private long pushedBytes;
   private long fetchedBytes;
 
@@ -87,7 +87,7 @@ class CachePushSimulationTest {
   @ParameterizedTest
   @ValueSource(ints = {20_000, OBJECT_BYTES})
   void readsBytesOfThirdRegionInThreeHops(int size) {
-    startCluster(FeatureVersion.LATEST, SimulatedCluster.Layout.THREE_HOMES);
+    startCluster(SimulatedCluster.Layout.THREE_HOMES);
     cluster.dropRules.add(
         message -> message.body() instanceof ReadRequest read && read.getBackground());
     putObject(THIRD_REGION, "key", size);
@@ -99,7 +99,7 @@ class CachePushSimulationTest {
 
   @Test
   void pushesNoBytesThatTheViewersRegionHolds() {
-    startCluster(FeatureVersion.LATEST, SimulatedCluster.Layout.TWO_REGIONS);
+    startCluster(SimulatedCluster.Layout.TWO_REGIONS);
     putObject(NEARBY_REGION, "key", OBJECT_BYTES);
 
     await(viewers.getLast().readObject("key", ALL));
@@ -118,17 +118,6 @@ class CachePushSimulationTest {
     assertThat(pushedBytes).isZero();
   }
 
-  @Test
-  void pushesNothingBeforeFeatureVersionFour() {
-    startCluster(FeatureVersion.V3, SimulatedCluster.Layout.TWO_REGIONS);
-    putObject(HOME_REGION, "key", OBJECT_BYTES);
-
-    await(viewers.getFirst().readObject("key", ALL));
-
-    assertThat(upgrade.hasRisen()).isFalse();
-    assertThat(pushedBytes).isZero();
-  }
-
   @ParameterizedTest
   @ValueSource(classes = {PushRequest.class, FillCacheRequest.class})
   void fetchesTheBytesOfALostPush(Class<?> lostType) {
@@ -140,7 +129,7 @@ class CachePushSimulationTest {
 
   @Test
   void limitsThePushesOfABurstOnAStalledLink() {
-    startCluster(FeatureVersion.LATEST, SimulatedCluster.Layout.TWO_REGIONS);
+    startCluster(SimulatedCluster.Layout.TWO_REGIONS);
     List<String> keys = IntStream.range(0, 24).mapToObj(index -> "key" + index).toList();
     keys.forEach(key -> putObject(HOME_REGION, key, OBJECT_BYTES));
     cluster.delayRules.add(
@@ -157,17 +146,15 @@ class CachePushSimulationTest {
   }
 
   private void startClusterWithObject(int size) {
-    startCluster(FeatureVersion.LATEST, SimulatedCluster.Layout.TWO_REGIONS);
+    startCluster(SimulatedCluster.Layout.TWO_REGIONS);
     putObject(HOME_REGION, "key", size);
   }
 
-  private void startCluster(int featureVersion, SimulatedCluster.Layout layout) {
+  private void startCluster(SimulatedCluster.Layout layout) {
     cluster =
         new SimulatedCluster(
-            1, RemovedFence.NONE, /* hasMixedDeadlines= */ false, featureVersion, layout);
-    if (featureVersion == FeatureVersion.V3) {
-      upgrade = new HeldUpgrade(cluster);
-    }
+            1, RemovedFence.NONE, /* hasMixedDeadlines= */ false, FeatureVersion.LATEST, layout);
+
     cluster.timeline.runFor(Duration.ofSeconds(5));
     viewers = listClients(NEARBY_REGION);
     cluster.delayRules.add(

@@ -3,9 +3,7 @@ package io.homeward.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
-import com.google.protobuf.ByteString;
 import io.homeward.cluster.testing.TestMaps;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.ByteSelection;
@@ -14,26 +12,21 @@ import io.homeward.objectapi.ObjectReader;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.objectapi.ReadIntent;
 import io.homeward.protocol.encryption.EncryptionKind;
-import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.gateway.RelayAppendRequest;
 import io.homeward.protocol.index.LookupResult;
-import io.homeward.protocol.object.Checksum;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.CompletedPart;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
-import io.homeward.protocol.object.WriteCondition;
 import io.homeward.shard.leader.IndexSettings;
-import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,7 +41,7 @@ class EncryptionSimulationTest {
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2, 3})
   void readsAndCopiesRangesAcrossPlaintextAndEncryptedPartsUnderFaults(long seed) {
-    HeldUpgrade upgrade = startAtFeatureVersion3(seed);
+    startWithoutEncryption(seed);
     List<byte[]> contents =
         List.of(
             createContent(PART_BYTES),
@@ -59,7 +52,7 @@ class EncryptionSimulationTest {
     String uploadId = createUpload("source", content.length);
     PartInfo plaintextPart =
         retry(client -> client.putPart("source", uploadId, 2, contents.get(1)));
-    raiseVersion(upgrade);
+    cluster.restartWithEncryption(true);
     var faults = new FaultInjector(cluster, FaultInjector.Mix.ALL);
     Cancellable timer =
         cluster.timeline.scheduleRepeatedly(Duration.ofSeconds(2), faults::injectFault);
@@ -95,53 +88,10 @@ class EncryptionSimulationTest {
             cluster.listProcesses().getFirst(), lookUp("source"), content));
   }
 
-  @Test
-  void marksNoExtentOfAGatewayWhileItsPlaintextUploadOutlastsTheRise() {
-    HeldUpgrade upgrade = startAtFeatureVersion3(1);
-    CheckedClient client = connect(cluster.listProcesses().getFirst());
-    ClientWrite write = cluster.histories.startWrite(40 << 20);
-    byte[] content = write.createContent();
-    var sink =
-        await(
-            client
-                .getStore()
-                .beginObject(
-                    client.createAccess(),
-                    "slow",
-                    content.length,
-                    write.createMetadata(),
-                    WriteCondition.getDefaultInstance()));
-    raiseVersion(upgrade);
-
-    // Each pause seals an extent, so the upload uses more than were registered before the rise.
-    for (int offset = 0; offset < content.length; offset += 2 << 20) {
-      await(sink.write(Unpooled.wrappedBuffer(content, offset, 2 << 20)));
-      cluster.timeline.runFor(Duration.ofSeconds(3));
-    }
-    ObjectInfo info =
-        await(sink.commit(ByteString.copyFrom(new byte[16]), Checksum.getDefaultInstance()));
-    for (int index = 0; index < 10; index++) {
-      await(client.putObject("later", 1000, WriteCondition.getDefaultInstance(), Duration.ZERO));
-      cluster.timeline.runFor(Duration.ofSeconds(3));
-    }
-
-    assertThat(info.getEncryption()).isEqualTo(EncryptionKind.ENCRYPTION_KIND_NONE);
-    assertThat(listExtents("slow")).hasSizeGreaterThan(8).noneMatch(ExtentRow::getIsEncrypted);
-    assertThat(listExtents("later")).singleElement().matches(ExtentRow::getIsEncrypted);
-    readObject("slow", new ByteSelection.All(), content);
-  }
-
-  private HeldUpgrade startAtFeatureVersion3(long seed) {
-    cluster =
-        new SimulatedCluster(
-            seed,
-            RemovedFence.NONE,
-            /* hasMixedDeadlines= */ false,
-            FeatureVersion.V3,
-            SimulatedCluster.Layout.TWO_REGIONS);
+  private void startWithoutEncryption(long seed) {
+    cluster = new SimulatedCluster(seed, RemovedFence.NONE);
     // Every upload must complete, so a new leader whose clock is minutes ahead must not expire it.
     cluster.indexSettings = IndexSettings.DEFAULTS;
-    var upgrade = new HeldUpgrade(cluster);
     cluster.delayRules.add(
         message -> {
           if (message.body() instanceof RelayAppendRequest request && request.hasSource()) {
@@ -149,18 +99,7 @@ class EncryptionSimulationTest {
           }
           return Duration.ZERO;
         });
-    cluster.timeline.runFor(Duration.ofSeconds(5));
-    return upgrade;
-  }
-
-  private void raiseVersion(HeldUpgrade upgrade) {
-    upgrade.release();
-    cluster.timeline.runUntil(
-        () ->
-            cluster.listProcesses().stream()
-                .allMatch(
-                    process -> process.view().getSnapshot().featureVersion() >= FeatureVersion.V4),
-        Duration.ofMinutes(1));
+    cluster.restartWithEncryption(false);
   }
 
   private String createUpload(String key, int size) {
@@ -259,18 +198,8 @@ class EncryptionSimulationTest {
     throw new AssertionError("A request failed %d times".formatted(MAX_ATTEMPT_COUNT));
   }
 
-  private CheckedClient connect(SimulatedNode.NodeProcess process) {
-    return await(CheckedClient.connect(cluster, process, TestMaps.BUCKET_NAME));
-  }
-
   private LookupResult lookUp(String key) {
     return cluster.invariants.lookUp(new KeyHistories.ObjectKey(TestMaps.BUCKET_ID, key));
-  }
-
-  private List<ExtentRow> listExtents(String key) {
-    return lookUp(key).getFragmentsList().stream()
-        .map(fragment -> cluster.invariants.findExtent(fragment.getExtentId()).orElseThrow())
-        .toList();
   }
 
   private byte[] createContent(int length) {

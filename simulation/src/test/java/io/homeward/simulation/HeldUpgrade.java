@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.function.Predicate;
 
 /**
- * Keeps a cluster at feature version 3, as a node of release 0.3.0 would. Until the rise, that
+ * Keeps a cluster at feature version 4, as a node of release 0.4.0 would. Until the rise, that
  * release must know all of each shard command and map, and the kind of each request. It ignores a
  * request's other new fields.
  */
@@ -31,7 +31,7 @@ final class HeldUpgrade {
   }
 
   boolean hasRisen() {
-    return cluster.getNewestSnapshot().featureVersion() > FeatureVersion.V3;
+    return cluster.getNewestSnapshot().featureVersion() > FeatureVersion.V4;
   }
 
   private boolean inspectMessage(SimulatedNetwork.Message message) {
@@ -51,7 +51,7 @@ final class HeldUpgrade {
             name ->
                 cluster.violations.check(
                     hasRisen(),
-                    "Release 0.3.0 lacks %s, which is used at feature version 3",
+                    "Release 0.4.0 lacks %s, which is used at feature version 4",
                     name));
   }
 }

@@ -17,11 +17,11 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * The messages of release 0.3.0. The resource is the output of {@code protoc --include_imports -o
+ * The messages of release 0.4.0. The resource is the output of {@code protoc --include_imports -o
  * FILE *.proto} in that release's {@code protocol/src/main/protobuf}.
  */
 final class PreviousSchema {
-  private static final Map<String, Descriptor> TYPES_BY_NAME = readTypes("release-0.3.0.binpb");
+  private static final Map<String, Descriptor> TYPES_BY_NAME = readTypes("release-0.4.0.binpb");
 
   private PreviousSchema() {}
 

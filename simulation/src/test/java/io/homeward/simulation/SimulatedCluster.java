@@ -103,6 +103,9 @@ final class SimulatedCluster {
   /** Replaces the simulated targets, if it is set. */
   @Nullable EventPublisher eventPublisher;
 
+  /** The setting of the nodes that start from now on. */
+  boolean encryptsByDefault;
+
   private ClusterSnapshot newestSnapshot;
 
   static SimulatedCluster createThreeHomes(int featureVersion) {
@@ -126,6 +129,7 @@ final class SimulatedCluster {
       int featureVersion,
       Layout layout) {
     this.hasMixedDeadlines = hasMixedDeadlines;
+    encryptsByDefault = !hasMixedDeadlines;
     this.removedFence = removedFence;
     invariants.standbys.checksReleasedBytes = removedFence != RemovedFence.SNAPSHOT_ORDER;
     // Consecutive seeds give Random similar first values.
@@ -166,6 +170,16 @@ final class SimulatedCluster {
             bitsPerSecond);
     network.setTransport(links);
     nodes.forEach(SimulatedNode::startPacer);
+  }
+
+  /** Restarts all nodes with this value of {@code encryption.by_default}. */
+  void restartWithEncryption(boolean isDefault) {
+    encryptsByDefault = isDefault;
+    for (SimulatedNode node : nodes) {
+      node.crash();
+      node.start(SimulatedNode.DiskState.CURRENT);
+      timeline.runFor(Duration.ofSeconds(5));
+    }
   }
 
   SimulatedNode getNode(int nodeId) {

@@ -268,8 +268,7 @@ final class SimulatedNode {
                 METERS,
                 new SharedLinkState(),
                 MemoryBudgets.create(GatewaySettings.DEFAULTS),
-                new ContentKeys(
-                    view, /* encryptsByDefault= */ !cluster.hasMixedDeadlines, MasterKeys.NONE)),
+                new ContentKeys(view, cluster.encryptsByDefault, MasterKeys.NONE)),
             services.buckets(),
             new ShardedIndexClient(router, METERS),
             catalog,

@@ -69,11 +69,9 @@ final class Simulation {
             seed,
             removedFence,
             mix == FaultInjector.Mix.CHANGING_DEADLINES,
-            mix == FaultInjector.Mix.UPGRADE
-                ? FeatureVersion.V3
-                : removedFence == RemovedFence.WRITE_ORDER
-                    ? FeatureVersion.V4
-                    : FeatureVersion.LATEST,
+            mix == FaultInjector.Mix.UPGRADE || removedFence == RemovedFence.WRITE_ORDER
+                ? FeatureVersion.V4
+                : FeatureVersion.LATEST,
             Set.of(
                         FaultInjector.Mix.LOST_REGION,
                         FaultInjector.Mix.STANDBY,
@@ -181,7 +179,7 @@ final class Simulation {
             cluster.random.nextInt());
   }
 
-  /** Runs an episode at feature version 3, and lets the version rise during the next. */
+  /** Runs an episode at feature version 4, and lets the version rise during the next. */
   private void runUpgrade(HeldUpgrade upgrade) {
 
     runEpisode(faults::injectFault);

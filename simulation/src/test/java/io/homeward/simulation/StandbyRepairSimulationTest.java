@@ -16,21 +16,18 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/**
- * A standby that has lost its disks gets the bytes again, also those that release 0.3.0 wrote as
- * plaintext.
- */
+/** A standby that has lost its disks gets the bytes again, also those that are plaintext. */
 class StandbyRepairSimulationTest {
-  private final SimulatedCluster cluster = SimulatedCluster.createThreeHomes(FeatureVersion.V3);
-  private final HeldUpgrade upgrade = new HeldUpgrade(cluster);
+  private final SimulatedCluster cluster = SimulatedCluster.createThreeHomes(FeatureVersion.LATEST);
+
   private final StandbyOperator operator = new StandbyOperator(cluster, TestMaps.BUCKET_NAME);
 
   @BeforeEach
   void addStandby() {
-    cluster.timeline.runFor(Duration.ofSeconds(5));
+    cluster.restartWithEncryption(false);
     cluster.await(operator.putObject("usw", "plaintext"));
     assertThat(getPlaintext().getSecretRangesList()).isEmpty();
-    upgrade.release();
+    cluster.restartWithEncryption(true);
     cluster.waitUntil("the spread of the map", cluster::isMapSpread);
     cluster.await(operator.putObject("usw", "ciphertext"));
     cluster.await(

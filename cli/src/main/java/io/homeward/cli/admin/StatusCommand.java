@@ -137,7 +137,7 @@ public final class StatusCommand extends QueryCommand<ClusterStatus> {
   /** Returns, for example, "sin", or "fra 1, sin 2, usw 2" for voters in several regions. */
   private static String describeRegions(ClusterStatus.GroupStatus group) {
     Map<String, Integer> voterCounts = group.voterCountsByRegion();
-    return voterCounts == null || voterCounts.size() == 1
+    return voterCounts.size() == 1
         ? group.region()
         : Joiner.on(", ").withKeyValueSeparator(' ').join(voterCounts);
   }

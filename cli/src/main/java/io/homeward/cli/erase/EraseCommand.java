@@ -9,7 +9,6 @@ import io.homeward.cli.AdminTarget;
 import io.homeward.cli.ClusterOptions;
 import io.homeward.cli.gateway.GatewayClient;
 import io.homeward.cli.gateway.GatewayOptions;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.AdminJson;
@@ -100,9 +99,6 @@ public final class EraseCommand implements Callable<Integer> {
   }
 
   private Deletion deleteObjects(AdminTarget target, String bucketName) throws IOException {
-    checkState(
-        target.createClient().getStatus().featureVersion() >= FeatureVersion.V4,
-        "erase needs feature version 4; upgrade every node first");
     try (GatewayClient client = gatewayOptions.createClient(target, bucketName)) {
       var deleter = new PrefixDeleter(client, Objects.toString(prefix, ""));
       if (!isConfirmed) {

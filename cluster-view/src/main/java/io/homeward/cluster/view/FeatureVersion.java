@@ -27,7 +27,7 @@ public final class FeatureVersion {
    * The lowest version at which this build runs, so no code checks for it. Data of lower versions
    * still opens, and rises at the start.
    */
-  public static final int MINIMUM = V3;
+  public static final int MINIMUM = V4;
 
   /** The highest version that this build supports, and the version of a new cluster. */
   public static final int LATEST = V5;

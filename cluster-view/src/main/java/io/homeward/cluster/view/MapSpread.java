@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * The regions of the map's voters. They start in the first home. From feature version 4, with index
- * nodes in three regions, no region keeps more than two, so that the others have a majority.
+ * The regions of the map's voters. They start in the first home. With index nodes in three regions,
+ * no region keeps more than two, so that the others have a majority.
  */
 public final class MapSpread {
   public static final int MAX_REGION_VOTER_COUNT = 2;
@@ -37,8 +37,7 @@ public final class MapSpread {
         countByRegion(snapshot, nodeIds).values().stream()
             .mapToInt(count -> Math.min(count, MAX_REGION_VOTER_COUNT))
             .sum();
-    return snapshot.featureVersion() >= FeatureVersion.V4
-        && usableCount > 2 * MAX_REGION_VOTER_COUNT;
+    return usableCount > 2 * MAX_REGION_VOTER_COUNT;
   }
 
   /** Returns whether the map's voters may move between regions. */

@@ -10,12 +10,10 @@ import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Revocations;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.AccessKey;
-import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.ClusterMapOrBuilder;
@@ -223,12 +221,6 @@ public final class AccessKeys {
         Reason.INVALID_ARGUMENT,
         "A key needs admin rights, monitoring rights or at least one grant");
 
-    require(
-        map.getFeatureVersion() >= FeatureVersion.V4
-            || template.getGrantsList().stream()
-                .noneMatch(grant -> grant.getActionsList().contains(Action.ACTION_DELETE_VERSION)),
-        Reason.INVALID_ARGUMENT,
-        "action=delete-version needs feature version 4; upgrade every node first");
     require(
         map.getAccessKeysCount() < MAX_KEY_COUNT,
         Reason.LIMIT_EXCEEDED,

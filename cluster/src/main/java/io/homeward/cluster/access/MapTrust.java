@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Suppliers;
 import io.homeward.cluster.NodeEnvironment;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.NodeSignature;
 import io.homeward.protocol.cluster.Role;
@@ -38,9 +37,7 @@ public final class MapTrust {
    * of the index nodes in its initial map, and no node of the first home, may be left.
    */
   public ClusterMap addSenderProof(ClusterMap map) {
-    return map.hasSignature() || map.getFeatureVersion() < FeatureVersion.V4
-        ? map
-        : map.toBuilder().setSenderProof(senderProof.get()).build();
+    return map.hasSignature() ? map : map.toBuilder().setSenderProof(senderProof.get()).build();
   }
 
   /** Returns whether a node with the map {@code own} may adopt what {@code sourceNodeId} sent. */

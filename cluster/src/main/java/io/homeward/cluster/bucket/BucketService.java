@@ -11,7 +11,6 @@ import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.notification.NotificationTargets;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Revocations;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -74,17 +73,7 @@ public final class BucketService implements BucketClient {
 
   @Override
   public CompletableFuture<Bucket> createBucket(String name, String homeRegion) {
-    return addBucket(name, homeRegion, /* awaitedBucketId= */ 0)
-        .thenCompose(
-            bucket -> {
-              ClusterSnapshot snapshot = view.getSnapshot();
-              // Unconfirmed shards are ignored, or a lost home would fail every creation.
-              return !needsCreationFence(snapshot.featureVersion())
-                  ? completedFuture(bucket)
-                  : enforcer
-                      .confirmRevocation(snapshot.getShards(), List.of())
-                      .thenApply(_ -> bucket);
-            });
+    return addBucket(name, homeRegion, /* awaitedBucketId= */ 0);
   }
 
   /** Waits once for each deleted bucket of this name, other than {@code awaitedBucketId}. */
@@ -136,15 +125,9 @@ public final class BucketService implements BucketClient {
             .setHomeRegion(home)
             .setCreatedAtMillis(scheduler.getEpochMillis())
             .setMinimumDateMillis(selectMinimumDate(map, predecessors))
-            .setPredecessorDateMillis(
-                map.getFeatureVersion() >= FeatureVersion.V4
-                    ? streamDeletedDates(map, predecessors).max().orElse(0)
-                    : 0)
+            .setPredecessorDateMillis(streamDeletedDates(map, predecessors).max().orElse(0))
             .build();
     map.addBuckets(bucket);
-    if (needsCreationFence(map.getFeatureVersion())) {
-      Revocations.revokePrincipal(map, Revocations.getPrincipalId(bucket));
-    }
     return new Creation(bucket, deletedBucketId);
   }
 
@@ -215,10 +198,6 @@ public final class BucketService implements BucketClient {
     return updater
         .updateMap(
             map -> {
-              require(
-                  map.getFeatureVersion() >= FeatureVersion.V4,
-                  Reason.INVALID_ARGUMENT,
-                  "The settings of a bucket need feature version 4; upgrade every node first");
               changeBucket(
                   map,
                   name,
@@ -337,10 +316,5 @@ public final class BucketService implements BucketClient {
     return LongStream.concat(
         LongStream.of(map.getEvictedDateMillis()),
         predecessors.stream().mapToLong(DeletedBucket::getLatestDateMillis));
-  }
-
-  /** A gateway of release 0.3.0 refuses an ambiguous host only if its map has the bucket. */
-  private static boolean needsCreationFence(int featureVersion) {
-    return featureVersion == FeatureVersion.V3;
   }
 }

@@ -349,10 +349,6 @@ public final class StandbyService {
   }
 
   private static void checkNewStandby(ClusterSnapshot snapshot, Bucket bucket, String region) {
-    require(
-        snapshot.featureVersion() >= FeatureVersion.V4,
-        Reason.INVALID_ARGUMENT,
-        "A standby needs feature version 4; upgrade every node first");
     List<String> otherHomes =
         snapshot.getHomeRegionNames().stream()
             .filter(home -> !home.equals(bucket.getHomeRegion()))

@@ -7,7 +7,6 @@ import io.homeward.cluster.health.SlownessDetector;
 import io.homeward.cluster.topology.GroupPlacements;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.protocol.cluster.Node;
@@ -210,9 +209,7 @@ public final class LeaderBalancer {
       gatherAfterNanos = scheduler.getNanoTime() + CALM_DURATION.toNanos();
       return Goal.SPREAD;
     }
-    // Release 0.3.0 would hand gathered leaderships back.
-    if (snapshot.featureVersion() < FeatureVersion.V4
-        || snapshot.getShards(region).size() > MAX_GATHERED_SHARD_COUNT) {
+    if (snapshot.getShards(region).size() > MAX_GATHERED_SHARD_COUNT) {
       return Goal.SPREAD;
     }
     return rate <= MAX_CALM_RATE && scheduler.getNanoTime() - gatherAfterNanos >= 0

@@ -3,7 +3,6 @@ package io.homeward.cluster.map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
-import com.google.protobuf.UInt32Value;
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.bootstrap.InitialMap;
@@ -11,6 +10,7 @@ import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.FeatureState;
 import io.homeward.protocol.cluster.MapCopyRequest;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
  * </ul>
  *
  * <p>After {@link #SILENCE_TIMEOUT} a majority of the map's voters suffices for the rise. That is
- * safe because from then on the node exchanges no call with any earlier release, not even 0.3.0,
+ * safe because from then on the node exchanges no call with any earlier release, not even 0.4.0,
  * which could pass new log entries on. To a silent node that runs one, the rise is a partition.
  */
 public final class UpgradeBarrier {
@@ -84,7 +84,12 @@ public final class UpgradeBarrier {
     server.register(
         ClusterMethods.GET_FEATURE_VERSION,
         scheduler,
-        (_, _) -> completedFuture(UInt32Value.of(copy.getFeatureVersion())));
+        (_, _) ->
+            completedFuture(
+                FeatureState.newBuilder()
+                    .setVersion(copy.getFeatureVersion())
+                    .setSupportedVersion(FeatureVersion.LATEST)
+                    .build()));
   }
 
   /**
@@ -99,8 +104,8 @@ public final class UpgradeBarrier {
     if (snapshot.featureVersion() >= FeatureVersion.MINIMUM || snapshot.isRemoved(nodeId)) {
       return completedFuture(null);
     }
-    // Version 3 proves nothing: 0.3.0 writes it before it knows that every node will follow.
-    if (formatVersion >= FeatureVersion.V4) {
+    // The minimum proves nothing: its release writes it before it knows that all nodes will follow.
+    if (formatVersion > FeatureVersion.MINIMUM) {
       adoptVersion(formatVersion);
       return passed;
     }
@@ -167,9 +172,11 @@ public final class UpgradeBarrier {
       return client
           .call(peerId, ClusterMethods.GET_FEATURE_VERSION, Empty.getDefaultInstance(), OPTIONS)
           .thenAccept(
-              version -> {
-                if (version.getValue() >= FeatureVersion.MINIMUM) {
-                  adoptVersion(version.getValue());
+              state -> {
+                if (state.getVersion() >= FeatureVersion.MINIMUM) {
+                  adoptVersion(state.getVersion());
+                } else if (state.getSupportedVersion() < FeatureVersion.LATEST) {
+                  olderNodeIds.add(peerId);
                 }
               })
           .exceptionally(
@@ -193,7 +200,7 @@ public final class UpgradeBarrier {
       }
     }
 
-    /** Only its map shows the feature version of an earlier release. */
+    /** Only its map shows whether an earlier release is a member, and at which feature version. */
     private CompletableFuture<?> requestOlderMaps() {
       List<Integer> candidates = new ArrayList<>(olderNodeIds);
       Collections.shuffle(candidates, random);
@@ -220,7 +227,7 @@ public final class UpgradeBarrier {
         refuseStart(
             """
             nodes=%s run an earlier release at feature version %d, but a rolling upgrade starts \
-            only from release 0.3.0 at feature version %d. Stop every node and upgrade them all, \
+            only from release 0.4.0 at feature version %d. Stop every node and upgrade them all, \
             or return this node to its former release\
             """
                 .formatted(listNames(olderNodeIds), olderVersion, FeatureVersion.MINIMUM));

@@ -10,7 +10,6 @@ import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.ClusterMap;
@@ -51,10 +50,6 @@ public final class NotificationTargets {
         definition.toBuilder().setId(computeId(definition.getName())).build();
     return updater.updateMap(
         map -> {
-          require(
-              map.getFeatureVersion() >= FeatureVersion.V4,
-              Reason.INVALID_ARGUMENT,
-              "Notification targets need feature version 4; upgrade every node first");
           int index =
               Iterables.indexOf(
                   map.getNotificationTargetsList(), other -> other.getId() == target.getId());

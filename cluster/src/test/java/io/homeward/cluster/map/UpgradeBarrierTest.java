@@ -10,6 +10,7 @@ import io.homeward.cluster.testing.InMemoryMapStore;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.FeatureState;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.rpc.auth.PeerIdentity;
 import io.homeward.testkit.SimulatedNetwork;
@@ -37,7 +38,7 @@ class UpgradeBarrierTest {
   private final Map<Integer, CompletableFuture<Void>> results = new TreeMap<>();
 
   @ParameterizedTest
-  @ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2})
+  @ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2, FeatureVersion.V3})
   void risesOnceEveryNodeRunsThisRelease(int featureVersion) {
     IntStream.rangeClosed(1, 9).forEach(nodeId -> startNode(nodeId, createMap(featureVersion)));
     scheduler.runFor(Duration.ofSeconds(10));
@@ -70,12 +71,12 @@ class UpgradeBarrierTest {
 
     scheduler.runFor(LONG_WAIT);
 
-    assertThatThrownBy(() -> createAuthorizer(1).admitCaller(caller, FeatureVersion.V3))
-        .hasMessageContaining("supports only 3; upgrade it");
+    assertThatThrownBy(() -> createAuthorizer(1).admitCaller(caller, FeatureVersion.V4))
+        .hasMessageContaining("supports only 4; upgrade it");
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2})
+  @ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2, FeatureVersion.V3})
   void refusesToStartBesideAnEarlierReleaseBelowTheMinimum(int featureVersion) {
     startEarlierRelease(10, createMap(featureVersion));
     IntStream.rangeClosed(1, 9).forEach(nodeId -> startNode(nodeId, createMap(featureVersion)));
@@ -101,41 +102,53 @@ class UpgradeBarrierTest {
     assertAllWait();
   }
 
+  @Test
+  void refusesToStartBesideThePreviousReleaseInAnUnfinishedUpgrade() {
+    startPreviousRelease(10, createMap(FeatureVersion.V3));
+    IntStream.rangeClosed(1, 9).forEach(nodeId -> startNode(nodeId, createMap(FeatureVersion.V3)));
+
+    scheduler.runFor(LONG_WAIT);
+
+    assertThat(results.get(1).exceptionNow())
+        .hasMessageContaining("nodes=[usw-5] run an earlier release at feature version 3");
+    assertThat(formatVersions).as("a rollback stays possible").isEmpty();
+  }
+
   /** As does a wiped node of a cluster whose initial map is from 0.2.0, in a rolling upgrade. */
   @Test
-  void adoptsVersion3FromRelease030() {
-    startEarlierRelease(2, OLD_MAP);
-    startEarlierRelease(3, createMap(FeatureVersion.V3));
+  void adoptsVersion4FromThePreviousRelease() {
+    startPreviousRelease(2, OLD_MAP);
+    startPreviousRelease(3, createMap(FeatureVersion.V4));
     startNode(1, OLD_MAP);
 
     scheduler.runFor(Duration.ofSeconds(5));
 
-    assertAllPassedAt(FeatureVersion.V3);
+    assertAllPassedAt(FeatureVersion.V4);
   }
 
   @Test
   void adoptsTheVersionOfANodeWithANewerMap() {
-    startNode(2, createMap(FeatureVersion.V3));
+    startNode(2, createMap(FeatureVersion.V4));
     startNode(1, OLD_MAP);
 
     scheduler.runFor(Duration.ofSeconds(1));
 
     assertThat(results.get(1)).isCompleted();
-    assertThat(formatVersions).containsEntry(1, FeatureVersion.V3);
+    assertThat(formatVersions).containsEntry(1, FeatureVersion.V4);
   }
 
   @Test
-  void keepsItsDecisionAfterARestartButNotAnUnfinishedOneOfRelease030() {
-    formatVersions.put(1, FeatureVersion.V3);
+  void keepsItsDecisionAfterARestartButNotAnUnfinishedOneOfThePreviousRelease() {
+    formatVersions.put(1, FeatureVersion.V4);
     startNode(1, OLD_MAP);
     scheduler.runFor(LONG_WAIT);
     assertThat(results.get(1)).isNotDone();
 
-    formatVersions.put(2, FeatureVersion.V4);
+    formatVersions.put(2, FeatureVersion.V5);
     startNode(2, OLD_MAP);
     scheduler.runFor(Duration.ofSeconds(5));
 
-    assertAllPassedAt(FeatureVersion.V4);
+    assertAllPassedAt(FeatureVersion.V5);
   }
 
   @Test
@@ -170,6 +183,14 @@ class UpgradeBarrierTest {
     network
         .addNode(nodeId, scheduler)
         .register(ClusterMethods.GET_MAP_COPY, scheduler, (_, _) -> completedFuture(map));
+  }
+
+  private void startPreviousRelease(int nodeId, ClusterMap map) {
+    SimulatedNetwork.Endpoint endpoint = network.addNode(nodeId, scheduler);
+    var state = FeatureState.newBuilder().setVersion(map.getFeatureVersion()).build();
+    endpoint.register(
+        ClusterMethods.GET_FEATURE_VERSION, scheduler, (_, _) -> completedFuture(state));
+    endpoint.register(ClusterMethods.GET_MAP_COPY, scheduler, (_, _) -> completedFuture(map));
   }
 
   private MapAuthorizer createAuthorizer(int nodeId) {

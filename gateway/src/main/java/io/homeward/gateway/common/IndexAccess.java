@@ -1,7 +1,6 @@
 package io.homeward.gateway.common;
 
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Revocations;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
@@ -11,7 +10,6 @@ import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.index.IndexStatus;
-import io.homeward.protocol.index.Requester;
 import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.api.IndexException;
 import java.time.Duration;
@@ -187,9 +185,7 @@ public final class IndexAccess {
         sendsPrincipal ? principalId : 0,
         OptionalLong.of(access.deadline().startWait()),
         bucket,
-        snapshot.featureVersion() >= FeatureVersion.V4
-            ? access.describeRequester().apply(bucket)
-            : Requester.getDefaultInstance(),
+        access.describeRequester().apply(bucket),
         access.deadline()::isClientConnected);
   }
 

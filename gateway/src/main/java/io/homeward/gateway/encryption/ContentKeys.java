@@ -4,15 +4,11 @@ import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.objectapi.BucketAccess;
-import io.homeward.objectapi.ObjectStoreException;
-import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.RequestedEncryption;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.encryption.ContentSecret;
 import io.homeward.protocol.object.UploadCompletion;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which uploads of a node are encrypted, and creates their keys. Thread-safe. */
@@ -20,10 +16,6 @@ public final class ContentKeys {
   private final ClusterView view;
   private final boolean encryptsByDefault;
   private final MasterKeys masterKeys;
-  private final AtomicInteger plaintextUploadCount = new AtomicInteger();
-
-  /** Never reset, so that no plaintext follows the registration of an encrypted extent. */
-  private volatile boolean isSupported;
 
   public ContentKeys(ClusterView view, boolean encryptsByDefault, MasterKeys masterKeys) {
     this.view = view;
@@ -32,13 +24,10 @@ public final class ContentKeys {
   }
 
   public boolean encryptsByDefault(Bucket bucket) {
-    return (encryptsByDefault || bucket.getSettings().hasEncryption()) && isSupported();
+    return encryptsByDefault || bucket.getSettings().hasEncryption();
   }
 
-  /**
-   * Returns a new key for one attempt. After null, the caller stores plaintext, and calls {@link
-   * #trackPlaintextUpload} in the same task.
-   */
+  /** Returns a new key for one attempt, or null if the caller stores plaintext. */
   public @Nullable ContentKey createKey(BucketAccess access) {
     return createKey(access, masterKeys);
   }
@@ -75,10 +64,6 @@ public final class ContentKeys {
     if (!requested.isRequired() && !encryptsByDefault(access.bucket())) {
       return null;
     }
-    if (!isSupported()) {
-      throw new ObjectStoreException(
-          Reason.INVALID_REQUEST, "Encryption needs feature version 4; upgrade every node first.");
-    }
     ByteString value = RandomSecrets.createSecret();
     ContentSecret.Builder secret = ContentSecret.newBuilder().setValue(value);
     if (requested.hasCustomerKey()) {
@@ -90,28 +75,12 @@ public final class ContentKeys {
         : deriveKey(secret.setMasterKeyId(masterKey.getKey()), masterKey.getValue());
   }
 
-  /** Records an upload that may append plaintext until {@code stored} is done. */
-  public void trackPlaintextUpload(CompletableFuture<?> stored) {
-    if (encryptsByDefault) {
-      plaintextUploadCount.incrementAndGet();
-      stored.whenComplete((_, _) -> plaintextUploadCount.decrementAndGet());
-    }
-  }
-
-  /** Returns whether the calling event loop will never again append plaintext. */
   public boolean writesOnlyCiphertext() {
-    return encryptsByDefault && isSupported() && plaintextUploadCount.get() == 0;
+    return encryptsByDefault;
   }
 
   public ReadKeys createReadKeys(BucketAccess access) {
     return new ReadKeys(masterKeys, access.encryption());
-  }
-
-  private boolean isSupported() {
-    if (!isSupported && view.getSnapshot().featureVersion() >= FeatureVersion.V4) {
-      isSupported = true;
-    }
-    return isSupported;
   }
 
   private static ContentKey deriveKey(ContentSecret.Builder secret, DerivationKey key) {

@@ -1,6 +1,5 @@
 package io.homeward.gateway.read;
 
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Deadlines;
 import io.homeward.common.load.FlowId;
@@ -161,8 +160,7 @@ final class DownloadAdmission {
 
   /** A push may come from any region. */
   boolean allowsPushes() {
-    return context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V4
-        && congestionNanosByRegion.keySet().stream().allMatch(this::allowsInlineBytes);
+    return congestionNanosByRegion.keySet().stream().allMatch(this::allowsInlineBytes);
   }
 
   /** Records that bytes have arrived from {@code region} for a call made at {@code startNanos}. */
@@ -174,8 +172,6 @@ final class DownloadAdmission {
   }
 
   private Duration selectToleratedWait(LinkRequests.Request request, Fragment firstFragment) {
-    return context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V4
-        ? request.selectToleratedWait(firstFragment.hashCode(), context.getNanoTime())
-        : Duration.ZERO;
+    return request.selectToleratedWait(firstFragment.hashCode(), context.getNanoTime());
   }
 }

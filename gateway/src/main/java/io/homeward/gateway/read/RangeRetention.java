@@ -2,7 +2,6 @@ package io.homeward.gateway.read;
 
 import com.google.common.collect.Lists;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.shard.client.ExtentCatalogClient;
@@ -66,8 +65,7 @@ final class RangeRetention {
     Duration interval =
         Duration.ofMillis(snapshot.getMap().getSharedSettings().getGracePeriodMillis())
             .dividedBy(REPORTS_PER_GRACE_PERIOD);
-    if (context.getNanoTime() - reportNanos < interval.toNanos()
-        || snapshot.featureVersion() < FeatureVersion.V4) {
+    if (context.getNanoTime() - reportNanos < interval.toNanos()) {
       return;
     }
     reportNanos = context.getNanoTime();

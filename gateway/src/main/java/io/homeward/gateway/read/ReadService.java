@@ -9,7 +9,6 @@ import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.IndexAccess;
-import io.homeward.gateway.common.VersionAccess;
 import io.homeward.gateway.encryption.ReadKeys;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
@@ -111,7 +110,7 @@ public final class ReadService {
     this.index = index;
     this.indexAccess = indexAccess;
     this.sources = sources;
-    versions = new VersionLookup(index, new VersionAccess(context));
+    versions = new VersionLookup(index);
     admission = new DownloadAdmission(context, sources.reader());
     retention = new RangeRetention(context, sources.catalog());
     cache =
@@ -178,7 +177,7 @@ public final class ReadService {
       ByteSelection selection,
       ReadIntent intent) {
     return indexAccess.call(
-        versions.restrictAccess(access, versionName),
+        access,
         bucket -> {
           var cacheKey = new CacheKey(bucket.bucketId(), key, versionName, selection);
           boolean isDistant = !bucket.homeRegion().equals(context.region());
@@ -238,7 +237,7 @@ public final class ReadService {
             .build();
     return indexAccess
         .call(
-            versions.restrictAccess(access, versionName),
+            access,
             bucket -> versions.lookUpVersion(access, bucket, versionName, request.toBuilder()))
         .thenApply(Envelope::message)
         .thenApply(

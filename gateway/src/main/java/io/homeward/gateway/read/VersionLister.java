@@ -12,19 +12,17 @@ import io.homeward.shard.client.IndexClient;
 import java.util.concurrent.CompletableFuture;
 
 /** Lists versions and delete markers, and names them. */
-public record VersionLister(IndexClient index, IndexAccess indexAccess, VersionAccess versions) {
+public record VersionLister(IndexClient index, IndexAccess indexAccess) {
   public CompletableFuture<ListPage> listVersions(
       BucketAccess access, ListQuery query, String versionMarker) {
     return indexAccess.call(
-        versions.restrictAccess(access),
+        access,
         bucket -> {
           ListQuery.Builder continued = query.toBuilder();
-          versions
-              .resolveName(bucket, query.getStartAfter(), versionMarker)
+          VersionAccess.resolveName(bucket, query.getStartAfter(), versionMarker)
               .ifPresent(continued::setStartAfterVersion);
-          return (versions.isSupported()
-                  ? index.listVersions(bucket, continued.build())
-                  : index.listObjects(bucket, query))
+          return index
+              .listVersions(bucket, continued.build())
               .thenApply(page -> addNames(bucket, page));
         });
   }

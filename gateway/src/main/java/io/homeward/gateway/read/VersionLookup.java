@@ -16,10 +16,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Looks up the version that a read names, and fails if it is a delete marker or may not be read.
  */
-record VersionLookup(IndexClient index, VersionAccess versions) {
-  BucketAccess restrictAccess(BucketAccess access, String versionName) {
-    return versionName.equals(VersionNames.CURRENT) ? access : versions.restrictAccess(access);
-  }
+record VersionLookup(IndexClient index) {
 
   /** A bucket policy makes only current versions public, since a delete must end their exposure. */
   CompletableFuture<Envelope<LookupResult>> lookUpVersion(
@@ -29,12 +26,13 @@ record VersionLookup(IndexClient index, VersionAccess versions) {
       return CompletableFuture.failedFuture(createPublicDenial());
     }
     try {
-      versions.resolveName(bucket, request.getKey(), versionName).ifPresent(request::setVersionId);
+      VersionAccess.resolveName(bucket, request.getKey(), versionName)
+          .ifPresent(request::setVersionId);
     } catch (ObjectStoreException e) {
       return CompletableFuture.failedFuture(e);
     }
     return index
-        .lookUpObject(bucket, request.setReturnsDeleteMarker(versions.isSupported()).build())
+        .lookUpObject(bucket, request.setReturnsDeleteMarker(true).build())
         .thenApply(
             response -> {
               if (isPublic && response.message().getInfo().getIsNoncurrent()) {

@@ -93,9 +93,8 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
   private CompletableFuture<WriteOutcome> submitWrite(
       BucketAccess access, int shardId, List<Deletion> deletions) {
     var versions = new VersionAccess(context);
-    boolean namesVersion = deletions.stream().anyMatch(each -> !each.versionName().isEmpty());
     return uploads.callInSession(
-        namesVersion ? versions.restrictAccess(access) : access,
+        access,
         (sessionId, bucket) ->
             index
                 .submitDeletes(
@@ -113,8 +112,7 @@ public record DeleteService(GatewayContext context, IndexClient index, UploadSer
         DeleteObject.newBuilder()
             .setKey(deletion.key())
             .setCondition(versions.limitCondition(deletion.condition()));
-    versions
-        .resolveName(bucket, deletion.key(), deletion.versionName())
+    VersionAccess.resolveName(bucket, deletion.key(), deletion.versionName())
         .ifPresent(
             versionId ->
                 delete

@@ -26,9 +26,7 @@ public record TagService(GatewayContext context, IndexClient index, UploadServic
                 access,
                 (sessionId, bucket) -> {
                   PutTags.Builder put = PutTags.newBuilder().setKey(key).addAllTags(tags);
-                  new VersionAccess(context)
-                      .resolveName(bucket, key, versionName)
-                      .ifPresent(put::setVersionId);
+                  VersionAccess.resolveName(bucket, key, versionName).ifPresent(put::setVersionId);
                   return index
                       .putTags(sessionId, bucket, put.build())
                       .thenApply(info -> VersionNames.addName(bucket.bucketId(), key, info));

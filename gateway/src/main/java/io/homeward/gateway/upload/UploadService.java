@@ -166,9 +166,6 @@ public final class UploadService {
                       flowId,
                       linkRequest,
                       contentKey);
-              if (contentKey == null && !isCiphertext) {
-                context.keys().trackPlaintextUpload(body.getStored());
-              }
               return new Upload<>(
                   context,
                   uploadMetrics,

@@ -13,10 +13,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Upgrades a cluster that runs release 0.3.0 at feature version 2, because one node is down. */
+/**
+ * Upgrades a cluster that runs the previous release at feature version 3, because one node is down.
+ */
 class StoppedUpgradeIT {
-  private static final String ARCHIVE_PATH = FixtureObjects.getArchivePath(FeatureVersion.V2);
-  private static final String ABSENT_NODE = "usw-5";
+  private static final String ARCHIVE_PATH =
+      FixtureObjects.getReleaseArchivePath(FeatureVersion.V3);
+  private static final String ABSENT_NODE = "sin-7";
 
   @RegisterExtension
   final TestCluster cluster =
@@ -44,15 +47,18 @@ class StoppedUpgradeIT {
     cluster.waitUntilReady();
 
     assertThat(cluster.run("dev", "restart", "sin-1").errors())
-        .contains("run an earlier release at feature version 2");
+        .contains("run an earlier release at feature version 3");
     oldRelease.runCommand(directory, createStartArguments("sin-1")).assertSuccess();
     cluster.waitUntilReady();
-    assertFeatureVersion(FeatureVersion.V2);
+    assertFeatureVersion(FeatureVersion.V3);
 
     cluster.killAll();
     cluster.start(nodeNames);
     cluster.waitUntilReady();
     assertFeatureVersion(FeatureVersion.LATEST);
+    TestCluster.waitUntil(
+        "the adoption of the interim replicas",
+        () -> FixtureObjects.PENDING_SIZES.keySet().forEach(key -> cluster.getObject("usw", key)));
     StorageFormatIT.assertAllObjects(cluster.getClient("usw"), FixtureObjects.getSizesByKey());
 
     cluster.start(ABSENT_NODE);

@@ -1,6 +1,5 @@
 package io.homeward.integration.upgrade;
 
-import static io.homeward.integration.harness.TestCluster.BUCKET;
 import static io.homeward.integration.harness.TestCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,6 +37,9 @@ class RollingUpgradeIT {
   private static final String LAST_NODE = "usw-5";
   private static final int WRITES_PER_PHASE = 30;
 
+  /** It has no standby, because a failover ends multipart uploads. */
+  private static final String PLAIN_BUCKET = "plain";
+
   private Release oldRelease;
   @AutoClose private FeatureBuckets features;
 
@@ -73,16 +75,17 @@ class RollingUpgradeIT {
   void upgradesUnderLoadAndThenRefusesTheOldRelease() throws IOException {
     features = new FeatureBuckets(cluster);
     features.configureBuckets();
+    cluster.getClient("sin").createBucket(r -> r.bucket(PLAIN_BUCKET));
     writeAndReadAtEveryGateway("old");
     Runnable completeUpload = startMultipartUpload("multipart");
     BenchTarget target =
         BenchTarget.readClusterFile(cluster.getDirectory().resolve(ClusterFile.NAME));
     WorkloadOptions options = WorkloadOptions.DEFAULTS.withRate(15);
-    try (var load = CheckedWorkload.start(target, options);
+    try (var load = CheckedWorkload.start(target.withBucket(PLAIN_BUCKET), options);
         var versionLoad =
             CheckedWorkload.start(
                 target.withBucket(FeatureBuckets.VERSIONED_BUCKET),
-                options.withSizes(200_000, 0.01).withVersions(true))) {
+                options.withSizes(200_000, /* newMultipartFraction= */ 0).withVersions(true))) {
       load.awaitAcknowledgedWrites(WRITES_PER_PHASE);
 
       // Each home runs one release, so all calls between the homes cross releases.
@@ -233,19 +236,21 @@ class RollingUpgradeIT {
   /** Uploads a part, and returns the step that completes the upload. */
   private Runnable startMultipartUpload(String key) {
     S3Client client = cluster.getClient("usw");
+    String bucket = PLAIN_BUCKET;
     byte[] content = key.repeat(50_000).getBytes(UTF_8);
-    String uploadId = client.createMultipartUpload(r -> r.bucket(BUCKET).key(key)).uploadId();
+    String uploadId = client.createMultipartUpload(r -> r.bucket(bucket).key(key)).uploadId();
     String etag =
         client
             .uploadPart(
-                r -> r.bucket(BUCKET).key(key).uploadId(uploadId).partNumber(1),
+                r -> r.bucket(bucket).key(key).uploadId(uploadId).partNumber(1),
                 RequestBody.fromBytes(content))
             .eTag();
     CompletedPart part = CompletedPart.builder().partNumber(1).eTag(etag).build();
     return () -> {
       client.completeMultipartUpload(
-          r -> r.bucket(BUCKET).key(key).uploadId(uploadId).multipartUpload(u -> u.parts(part)));
-      expectedObjects.put(key, content);
+          r -> r.bucket(bucket).key(key).uploadId(uploadId).multipartUpload(u -> u.parts(part)));
+      assertThat(client.getObjectAsBytes(r -> r.bucket(bucket).key(key)).asByteArray())
+          .isEqualTo(content);
     };
   }
 

@@ -2,7 +2,6 @@ package io.homeward.operations.api;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +26,6 @@ public record ClusterStatus(
     List<StandbyStatus> standbys,
     List<SubscriberStatus> subscribers,
     List<String> warnings) {
-
-  public ClusterStatus {
-    // Absent in the answer of an earlier release.
-    standbys = Objects.requireNonNullElse(standbys, List.of());
-    subscribers = Objects.requireNonNullElse(subscribers, List.of());
-  }
 
   /**
    * One region. A sum over its nodes is null unless all of them have answered.
@@ -97,7 +90,7 @@ public record ClusterStatus(
    * @param hasLostCommits whether it resumed without a commit that a node has witnessed, and no
    *     operator has accepted that
    * @param forcedResumeCount how often an operator has accepted a loss; null without a leader
-   * @param voterCountsByRegion counts {@code voters}; null in an answer of an earlier release
+   * @param voterCountsByRegion counts {@code voters}
    */
   public record GroupStatus(
       int id,
@@ -110,7 +103,7 @@ public record ClusterStatus(
       List<String> leavingNodes,
       boolean hasLostCommits,
       @Nullable Integer forcedResumeCount,
-      @Nullable Map<String, Integer> voterCountsByRegion) {
+      Map<String, Integer> voterCountsByRegion) {
     public static final String HEALTHY = "HEALTHY";
   }
 

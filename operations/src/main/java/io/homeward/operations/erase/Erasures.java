@@ -2,7 +2,6 @@ package io.homeward.operations.erase;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminException;
 import io.homeward.operations.api.Erasure;
@@ -29,10 +28,6 @@ public final class Erasures {
     if (id == null || id.isEmpty() || id.length() > MAX_ID_LENGTH) {
       throw new AdminException(
           AdminException.BAD_REQUEST, "id must have 1 to %d characters".formatted(MAX_ID_LENGTH));
-    }
-    if (context.getSnapshot().featureVersion() < FeatureVersion.V4) {
-      throw new AdminException(
-          AdminException.BAD_REQUEST, "erase needs feature version 4; upgrade every node first");
     }
     ErasureRun run = runsById.getIfPresent(id);
     if (run == null) {

@@ -3,7 +3,6 @@ package io.homeward.operations.online;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminMessages.LostRemoval;
 import io.homeward.operations.api.AdminMessages.Step;
@@ -83,8 +82,7 @@ public final class NodeOperations {
 
   /** Returns whether the node confirms in time that its last replica of the index is deleted. */
   private boolean awaitDeletedIndex(Node node) {
-    if (context.getSnapshot().featureVersion() < FeatureVersion.V4
-        || !node.getRolesList().contains(Role.ROLE_INDEX)) {
+    if (!node.getRolesList().contains(Role.ROLE_INDEX)) {
       return false;
     }
     var erasure = new NodeErasure(context.rpc(), node);
@@ -99,9 +97,6 @@ public final class NodeOperations {
   }
 
   private Progress confirmWipedNode(Step step) {
-    checkArgument(
-        context.getSnapshot().featureVersion() >= FeatureVersion.V4,
-        "confirm-wiped needs feature version 4; upgrade every node first");
     context.services().topology().markNodeWiped(context.getNode(step.name()).getName()).join();
     return Progress.createDone("Erasures now count node %s as wiped.".formatted(step.name()));
   }

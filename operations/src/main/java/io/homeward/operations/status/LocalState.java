@@ -106,10 +106,7 @@ public final class LocalState {
             cluster.getGroups().getGroupIds().stream().map(this::describeGroup).toList())
         .thenCombine(
             roles.masterKeys().get(),
-            (groups, keys) ->
-                (snapshot.featureVersion() >= FeatureVersion.V4 ? state.setMasterKeys(keys) : state)
-                    .addAllGroups(groups)
-                    .build());
+            (groups, keys) -> state.setMasterKeys(keys).addAllGroups(groups).build());
   }
 
   private boolean isGaugePositive(String name) {

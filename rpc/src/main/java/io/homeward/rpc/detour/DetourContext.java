@@ -10,7 +10,7 @@ import java.util.function.Function;
 /**
  * What the {@link PathSelector}s of one node share.
  *
- * @param isEnabled whether the cluster's feature version includes detours
+ * @param isEnabled whether the node may take detours
  * @param getClient returns a client on {@code scheduler} whose calls all take the given path
  * @param onRouteChange runs on {@code scheduler}
  */

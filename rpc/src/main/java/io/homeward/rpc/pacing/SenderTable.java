@@ -114,7 +114,6 @@ final class SenderTable {
             .filter(each -> each.request.hasQueueSeconds() && each.isActive())
             .sorted(Comparator.comparingDouble(each -> each.request.getDelaySeconds()))
             .toList();
-    // A sender of an earlier release reports no noise, and so prevents this.
     double noiseSeconds =
         ascending.stream().mapToDouble(each -> each.request.getNoiseSeconds()).min().orElse(0);
     if (ascending.size() < MIN_POOLED_SENDER_COUNT || noiseSeconds <= MAX_NOISE_SECONDS) {

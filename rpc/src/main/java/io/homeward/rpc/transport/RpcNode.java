@@ -62,7 +62,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   private final SendQueueBudget sendQueueBudget = new SendQueueBudget();
   private volatile BooleanSupplier sendsTimeouts = () -> false;
   private volatile LinkSettings linkSettings = LinkSettings.DEFAULTS;
-  private volatile BooleanSupplier hasDetours = () -> false;
+  private volatile boolean hasDetours;
   private volatile QuicTransport inboundQuic;
   private volatile int port;
   private volatile HistoryGuard historyGuard = HistoryGuard.LEGACY;
@@ -114,17 +114,17 @@ public final class RpcNode implements RpcServer, AutoCloseable {
             options.nodeId(),
             options.region(),
             peers,
-            () -> hasDetours.getAsBoolean(),
+            () -> hasDetours,
             pacingScheduler,
             path -> new PinnedRpcClient(probeClient, path),
             () -> clients.values().forEach(NettyRpcClient::followRoutes),
             metrics);
   }
 
-  /** Lets the node take detours and forward those of others, while {@code isEnabled} holds. */
-  public void enableDetours(LinkSettings settings, BooleanSupplier isEnabled) {
+  /** Lets the node take detours and forward those of others. */
+  public void enableDetours(LinkSettings settings) {
     linkSettings = settings;
-    hasDetours = isEnabled;
+    hasDetours = true;
   }
 
   /**
@@ -264,7 +264,7 @@ public final class RpcNode implements RpcServer, AutoCloseable {
   }
 
   boolean allowsTransit() {
-    return linkSettings.transit() && hasDetours.getAsBoolean();
+    return linkSettings.transit() && hasDetours;
   }
 
   boolean allowsOverflow() {

@@ -95,14 +95,7 @@ class ForwarderTest {
   void refusesWithoutTransit() {
     nodes
         .get(FORWARDER_ID)
-        .enableDetours(new LinkSettings(/* transit= */ false, /* overflow= */ false), () -> true);
-
-    assertRefused(TARGET_ID);
-  }
-
-  @Test
-  void refusesBeforeTheFeatureVersion() {
-    nodes.get(FORWARDER_ID).enableDetours(LinkSettings.DEFAULTS, () -> false);
+        .enableDetours(new LinkSettings(/* transit= */ false, /* overflow= */ false));
 
     assertRefused(TARGET_ID);
   }
@@ -186,7 +179,7 @@ class ForwarderTest {
             isForwarder ? new ForwarderAuthorizer() : PeerAuthorizer.CERTIFICATE_ONLY,
             eventLoops,
             new SimpleMeterRegistry());
-    node.enableDetours(LinkSettings.DEFAULTS, () -> true);
+    node.enableDetours(LinkSettings.DEFAULTS);
     node.registerWithPayload(
         ECHO,
         eventLoops.getScheduler(1),

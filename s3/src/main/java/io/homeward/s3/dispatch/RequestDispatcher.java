@@ -36,7 +36,6 @@ import io.homeward.s3.operation.object.TagOperations;
 import io.homeward.s3.operation.object.UploadOperations;
 import io.homeward.s3.sts.AssumeRole;
 import io.homeward.s3.wire.Account;
-import io.homeward.s3.wire.Extensions;
 import io.homeward.s3.wire.RequestBody;
 import io.homeward.s3.wire.S3Exception;
 import io.homeward.s3.wire.S3Request;
@@ -75,7 +74,7 @@ public final class RequestDispatcher implements RequestHandler {
     this.domains = domains;
     this.uploadTracker = uploadTracker;
     authenticator = new Authenticator(store, scheduler, PolicyActions::selectAction);
-    assumeRole = new AssumeRole(store, scheduler, authenticator);
+    assumeRole = new AssumeRole(scheduler, authenticator);
     accessControl = new AccessControl(store);
     crossOrigin = new CrossOriginHandler(store, accessControl);
     finisher = new ResponseFinisher(scheduler, accessLog, meters);
@@ -190,9 +189,6 @@ public final class RequestDispatcher implements RequestHandler {
       Operation operation, S3Request request, RequestBody body, Caller caller) {
     UnsupportedHeaders.check(operation, request.headers());
     Account.checkExpectedOwner(request.headers());
-    if (request.headers().contains(Extensions.IF_NEWEST_SEQUENCE)) {
-      VersioningOperations.checkSupported(store, Extensions.IF_NEWEST_SEQUENCE);
-    }
     AmbiguousHosts.checkHost(
         request, body, domains, name -> accessControl.isAccessible(caller, name));
   }

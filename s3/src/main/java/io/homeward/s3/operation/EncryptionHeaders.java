@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.RequestedEncryption;
 import io.homeward.protocol.encryption.EncryptionKind;
-import io.homeward.s3.operation.bucket.VersioningOperations;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Response;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -53,14 +52,9 @@ public final class EncryptionHeaders {
     if (isPresent(headers, KMS_KEY_ID)) {
       throw S3Error.INVALID_ARGUMENT.createException("%s needs %s: aws:kms", KMS_KEY_ID, SERVER);
     }
-    RequestedEncryption requested =
-        algorithm.isEmpty()
-            ? parseCustomerKey(context, headers, CUSTOMER)
-            : RequestedEncryption.SERVER;
-    if (requested.isRequired()) {
-      VersioningOperations.checkSupported(context.store(), "Server-side encryption");
-    }
-    return requested;
+    return algorithm.isEmpty()
+        ? parseCustomerKey(context, headers, CUSTOMER)
+        : RequestedEncryption.SERVER;
   }
 
   public static RequestedEncryption parseRead(RequestContext context) {

@@ -7,7 +7,6 @@ import com.google.common.base.Utf8;
 import com.google.common.primitives.Longs;
 import io.homeward.common.Scheduler;
 import io.homeward.objectapi.Digests;
-import io.homeward.objectapi.ObjectStore;
 import io.homeward.objectapi.RequestDeadline;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.credentials.SessionClaims;
@@ -17,7 +16,6 @@ import io.homeward.s3.auth.SessionPolicy;
 import io.homeward.s3.auth.SessionToken;
 import io.homeward.s3.body.PayloadReader;
 import io.homeward.s3.operation.RequestTrace;
-import io.homeward.s3.operation.bucket.VersioningOperations;
 import io.homeward.s3.wire.Account;
 import io.homeward.s3.wire.RequestBody;
 import io.homeward.s3.wire.S3Error;
@@ -47,12 +45,11 @@ public final class AssumeRole {
   private static final Set<String> PARAMETER_NAMES =
       Set.of("Action", "Version", "RoleArn", "RoleSessionName", "DurationSeconds", "Policy");
 
-  private final ObjectStore store;
   private final Scheduler scheduler;
   private final Authenticator authenticator;
 
-  public AssumeRole(ObjectStore store, Scheduler scheduler, Authenticator authenticator) {
-    this.store = store;
+  public AssumeRole(Scheduler scheduler, Authenticator authenticator) {
+
     this.scheduler = scheduler;
     this.authenticator = authenticator;
   }
@@ -87,7 +84,6 @@ public final class AssumeRole {
     if (parent == null || caller.session() != null) {
       throw S3Error.ACCESS_DENIED.createException("%s may not assume a role", caller);
     }
-    VersioningOperations.checkSupported(store, "AssumeRole");
     checkPattern(parameters, "RoleArn", ROLE_ARN);
     checkPattern(parameters, "RoleSessionName", SESSION_NAME);
     long expiryMillis = scheduler.getEpochMillis() + parseDuration(parameters).toMillis();

@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
  * @param principalId what authorized the request, or 0 to subject it to every withdrawal of access
  * @param deadlineNanos when the client's request must have ended, if the call serves one
  * @param mapEntry the bucket in that map, if the call serves a request
- * @param requester what the events of a write say about its request; empty before feature version 4
+ * @param requester what the events of a write say about its request
  * @param isClientConnected whether the client still waits. Once it is false, it stays false.
  */
 public record BucketRef(

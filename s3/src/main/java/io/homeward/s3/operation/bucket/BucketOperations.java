@@ -152,9 +152,6 @@ public final class BucketOperations {
       RequestContext context, String name, Configuration configuration) {
     ObjectStore store = context.store();
     List<Tag> tags = configuration.tags();
-    if (!tags.isEmpty()) {
-      VersioningOperations.checkSupported(store, "Tagging a bucket");
-    }
     return store
         .createBucket(name, configuration.homeRegion(), context.getBucketChangeCaller())
         .thenCompose(

@@ -27,14 +27,12 @@ public final class BucketTagOperations {
   public static CompletableFuture<S3Response> putTagging(RequestContext context) {
     return SettingsRequests.putDocument(
             context,
-            "PutBucketTagging",
             document -> TagFormat.parseDocument(document, S3Limits.MAX_BUCKET_TAG_COUNT),
             (settings, tags) -> settings.clearTags().addAllTags(tags))
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
   }
 
   public static CompletableFuture<S3Response> deleteTagging(RequestContext context) {
-    return SettingsRequests.deleteDocument(
-        context, "DeleteBucketTagging", BucketSettings.Builder::clearTags);
+    return SettingsRequests.deleteDocument(context, BucketSettings.Builder::clearTags);
   }
 }

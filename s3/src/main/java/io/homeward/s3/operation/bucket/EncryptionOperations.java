@@ -32,16 +32,12 @@ public final class EncryptionOperations {
 
   public static CompletableFuture<S3Response> putEncryption(RequestContext context) {
     return SettingsRequests.putDocument(
-            context,
-            "PutBucketEncryption",
-            EncryptionOperations::parseDocument,
-            BucketSettings.Builder::setEncryption)
+            context, EncryptionOperations::parseDocument, BucketSettings.Builder::setEncryption)
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.OK));
   }
 
   public static CompletableFuture<S3Response> deleteEncryption(RequestContext context) {
-    return SettingsRequests.deleteDocument(
-        context, "DeleteBucketEncryption", BucketSettings.Builder::clearEncryption);
+    return SettingsRequests.deleteDocument(context, BucketSettings.Builder::clearEncryption);
   }
 
   private static S3Response describeEncryption(RequestContext context, Bucket bucket) {

@@ -49,7 +49,6 @@ public final class NotificationOperations {
   public static CompletableFuture<S3Response> putConfiguration(RequestContext context) {
     return SettingsRequests.putDocument(
             context,
-            "PutBucketNotificationConfiguration",
             NotificationOperations::parseRules,
             (settings, rules) -> settings.clearNotificationRules().addAllNotificationRules(rules))
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.OK))

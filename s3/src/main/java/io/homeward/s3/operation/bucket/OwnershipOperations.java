@@ -39,18 +39,13 @@ public final class OwnershipOperations {
 
   public static CompletableFuture<S3Response> putControls(RequestContext context) {
     return SettingsRequests.putDocument(
-            context,
-            "PutBucketOwnershipControls",
-            OwnershipOperations::parseControls,
-            BucketSettings.Builder::setObjectOwnership)
+            context, OwnershipOperations::parseControls, BucketSettings.Builder::setObjectOwnership)
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.OK));
   }
 
   public static CompletableFuture<S3Response> deleteControls(RequestContext context) {
     return SettingsRequests.deleteDocument(
-        context,
-        "DeleteBucketOwnershipControls",
-        settings -> settings.setObjectOwnership(ObjectOwnership.OBJECT_OWNERSHIP_DELETED));
+        context, settings -> settings.setObjectOwnership(ObjectOwnership.OBJECT_OWNERSHIP_DELETED));
   }
 
   private static ObjectOwnership parseControls(String document) {

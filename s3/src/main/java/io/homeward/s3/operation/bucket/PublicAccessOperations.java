@@ -46,15 +46,13 @@ public final class PublicAccessOperations {
   public static CompletableFuture<S3Response> putBlock(RequestContext context) {
     return SettingsRequests.putDocument(
             context,
-            "PutPublicAccessBlock",
             PublicAccessOperations::parseBlock,
             BucketSettings.Builder::setPublicAccessBlock)
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.OK));
   }
 
   public static CompletableFuture<S3Response> deleteBlock(RequestContext context) {
-    return SettingsRequests.deleteDocument(
-        context, "DeletePublicAccessBlock", BucketSettings.Builder::clearPublicAccessBlock);
+    return SettingsRequests.deleteDocument(context, BucketSettings.Builder::clearPublicAccessBlock);
   }
 
   /** Every supported policy is public. */

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** The common steps of the requests that read and change a bucket's {@link BucketSettings}. */
 public final class SettingsRequests {
@@ -35,7 +34,6 @@ public final class SettingsRequests {
   /** Parses the request's body, and returns the result once {@code store} has put it in effect. */
   public static <T> CompletableFuture<T> putDocument(
       RequestContext context,
-      String featureName,
       Function<String, T> parse,
       BiConsumer<BucketSettings.Builder, T> store) {
     return context
@@ -46,9 +44,7 @@ public final class SettingsRequests {
                     .readText(S3Limits.MAX_SETTINGS_DOCUMENT_BYTES)
                     .thenCompose(
                         document ->
-                            changeMap(
-                                context,
-                                featureName,
+                            context.changeMap(
                                 () -> {
                                   T value = parse.apply(document);
                                   return context
@@ -63,35 +59,19 @@ public final class SettingsRequests {
 
   /** Answers 204 once {@code clear} is in effect. */
   public static CompletableFuture<S3Response> deleteDocument(
-      RequestContext context, String featureName, Consumer<BucketSettings.Builder> clear) {
+      RequestContext context, Consumer<BucketSettings.Builder> clear) {
     return context
         .authorize(Action.ACTION_MANAGE)
-        .thenCompose(access -> changeSettings(context, access.bucket(), featureName, clear))
+        .thenCompose(access -> changeSettings(context, access.bucket(), clear))
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.NO_CONTENT));
   }
 
-  /**
-   * The caller has authorized the request. {@code featureName} is for the refusal of an upgrading
-   * cluster.
-   */
+  /** The caller has authorized the request. */
   public static CompletableFuture<Void> changeSettings(
-      RequestContext context,
-      Bucket bucket,
-      String featureName,
-      Consumer<BucketSettings.Builder> change) {
-    return changeMap(
-        context,
-        featureName,
+      RequestContext context, Bucket bucket, Consumer<BucketSettings.Builder> change) {
+
+    return context.changeMap(
         () ->
             context.store().changeBucketSettings(bucket, change, context.getBucketChangeCaller()));
-  }
-
-  private static <T> CompletableFuture<T> changeMap(
-      RequestContext context, String featureName, Supplier<CompletableFuture<T>> change) {
-    return context.changeMap(
-        () -> {
-          VersioningOperations.checkSupported(context.store(), featureName);
-          return change.get();
-        });
   }
 }

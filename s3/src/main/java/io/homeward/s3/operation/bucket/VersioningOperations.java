@@ -1,6 +1,5 @@
 package io.homeward.s3.operation.bucket;
 
-import io.homeward.objectapi.ObjectStore;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.s3.operation.RequestContext;
@@ -18,14 +17,6 @@ public final class VersioningOperations {
 
   private VersioningOperations() {}
 
-  /** Throws until every node supports versions. {@code featureName} is for the message. */
-  public static void checkSupported(ObjectStore store, String featureName) {
-    if (!store.allowsVersioning()) {
-      throw S3Error.NOT_IMPLEMENTED.createException(
-          "%s needs feature version 4; upgrade every node first", featureName);
-    }
-  }
-
   /** Every write that begins after the answer follows the state that it shows. */
   public static CompletableFuture<S3Response> getVersioning(RequestContext context) {
     return SettingsRequests.readBucket(context)
@@ -39,10 +30,7 @@ public final class VersioningOperations {
 
   public static CompletableFuture<S3Response> putVersioning(RequestContext context) {
     return SettingsRequests.putDocument(
-            context,
-            "PutBucketVersioning",
-            VersioningOperations::parseState,
-            BucketSettings.Builder::setVersioning)
+            context, VersioningOperations::parseState, BucketSettings.Builder::setVersioning)
         .thenApply(_ -> S3Response.createEmpty(HttpResponseStatus.OK));
   }
 

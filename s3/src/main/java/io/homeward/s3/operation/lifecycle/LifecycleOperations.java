@@ -39,7 +39,6 @@ public final class LifecycleOperations {
   public static CompletableFuture<S3Response> putRules(RequestContext context) {
     return SettingsRequests.putDocument(
             context,
-            "PutBucketLifecycleConfiguration",
             document -> parseConfiguration(context, document),
             BucketSettings.Builder::setLifecycle)
         .thenApply(
@@ -47,8 +46,7 @@ public final class LifecycleOperations {
   }
 
   public static CompletableFuture<S3Response> deleteRules(RequestContext context) {
-    return SettingsRequests.deleteDocument(
-        context, "DeleteBucketLifecycle", BucketSettings.Builder::clearLifecycle);
+    return SettingsRequests.deleteDocument(context, BucketSettings.Builder::clearLifecycle);
   }
 
   private static LifecycleConfiguration parseConfiguration(

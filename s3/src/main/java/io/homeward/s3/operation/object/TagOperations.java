@@ -9,7 +9,6 @@ import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.Tag;
 import io.homeward.s3.operation.MetadataHeaders;
 import io.homeward.s3.operation.RequestContext;
-import io.homeward.s3.operation.bucket.VersioningOperations;
 import io.homeward.s3.wire.AmzHeaders;
 import io.homeward.s3.wire.S3Error;
 import io.homeward.s3.wire.S3Limits;
@@ -46,7 +45,8 @@ public final class TagOperations {
   }
 
   public static CompletableFuture<S3Response> putTagging(RequestContext context) {
-    return authorizeChange(context)
+    return context
+        .authorize(Action.ACTION_WRITE)
         .thenCompose(
             access ->
                 context
@@ -59,21 +59,22 @@ public final class TagOperations {
   }
 
   public static CompletableFuture<S3Response> deleteTagging(RequestContext context) {
-    return authorizeChange(context)
+    return context
+        .authorize(Action.ACTION_WRITE)
         .thenCompose(
             access -> replaceTags(context, access, List.of(), HttpResponseStatus.NO_CONTENT));
   }
 
   /** Returns the metadata and tags that the request's headers give a new object. */
   public static ObjectMetadata parseTaggedMetadata(RequestContext context) {
-    return addTags(context, MetadataHeaders.parse(context.getHeaders()), parseHeader(context));
+    return addTags(MetadataHeaders.parse(context.getHeaders()), parseHeader(context));
   }
 
   /** Returns {@code metadata} with the tags of a form's field, which holds an XML document. */
   static ObjectMetadata addFormTags(RequestContext context, ObjectMetadata metadata, String field) {
     return field.isBlank()
         ? metadata
-        : addTags(context, metadata, TagFormat.parseDocument(field, S3Limits.MAX_OBJECT_TAG_COUNT));
+        : addTags(metadata, TagFormat.parseDocument(field, S3Limits.MAX_OBJECT_TAG_COUNT));
   }
 
   /** Returns {@code metadata} with the tags that x-amz-tagging-directive selects for a copy. */
@@ -81,7 +82,7 @@ public final class TagOperations {
       RequestContext context, ObjectMetadata metadata, ObjectInfo source) {
     List<Tag> tags =
         replacesTags(context) ? parseHeader(context) : source.getMetadata().getTagsList();
-    return addTags(context, metadata.toBuilder().clearTags().build(), tags);
+    return addTags(metadata.toBuilder().clearTags().build(), tags);
   }
 
   static boolean replacesTags(RequestContext context) {
@@ -140,18 +141,12 @@ public final class TagOperations {
         : List.of();
   }
 
-  private static ObjectMetadata addTags(
-      RequestContext context, ObjectMetadata metadata, List<Tag> tags) {
+  private static ObjectMetadata addTags(ObjectMetadata metadata, List<Tag> tags) {
     if (tags.isEmpty()) {
       return metadata;
     }
-    VersioningOperations.checkSupported(context.store(), "Tagging an object");
-    return metadata.toBuilder().addAllTags(tags).build();
-  }
 
-  private static CompletableFuture<BucketAccess> authorizeChange(RequestContext context) {
-    VersioningOperations.checkSupported(context.store(), "Tagging an object");
-    return context.authorize(Action.ACTION_WRITE);
+    return metadata.toBuilder().addAllTags(tags).build();
   }
 
   private static CompletableFuture<S3Response> replaceTags(

@@ -3,7 +3,6 @@ package io.homeward.shard.client.routing;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Scheduler;
@@ -96,7 +95,7 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
     Supplier<CompletableFuture<List<ExtentLocation>>> askLeader =
         () -> ShardRouter.super.locateForRead(shardId, extentIds);
     ShardRoute route = routes.findRoute(shardId);
-    return route == null || clusterView.getSnapshot().featureVersion() < FeatureVersion.V4
+    return route == null
         ? askLeader.get()
         : new LocationQuery(search, route, extentIds, askLeader).start();
   }

@@ -191,7 +191,7 @@ final class RouteTable implements Cancellable {
           routesByShardId.computeIfAbsent(
               shard.getId(),
               _ -> new ShardRoute(shard, health, getQueueDelays(shard.getHomeRegion())));
-      route.followMap(shard, snapshot.featureVersion());
+      route.followMap(shard);
       route.getHostNodeIds().forEach(id -> rpcClient.keepConnected(id, TrafficClass.CONTROL));
     }
   }

@@ -2,7 +2,6 @@ package io.homeward.shard.client.routing;
 
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterSnapshot;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.load.DelayMeter;
 import io.homeward.common.load.HedgeBudget;
 import io.homeward.common.load.LatencyEstimator;
@@ -45,7 +44,7 @@ final class ShardRoute {
   private final ShardClock clock = new ShardClock();
   private List<Integer> hostNodeIds;
   private int leaderNodeId;
-  private boolean hasLookupClass;
+
   private @Nullable LogPosition lastCommit;
   private @Nullable LogPosition supersededCommit;
   private long lastCommitReceivedNanos;
@@ -99,14 +98,12 @@ final class ShardRoute {
 
   TrafficClass selectTrafficClass(ShardRequest request, RequestClass requestClass) {
     return requestClass == RequestClass.SMALL
-            && hasLookupClass
             && request.getQuery().getLookup().getReaderRegion().equals(homeRegion)
         ? TrafficClass.LOOKUP
         : requestClass.getTrafficClass();
   }
 
-  void followMap(Shard shard, int featureVersion) {
-    hasLookupClass = featureVersion >= FeatureVersion.V4;
+  void followMap(Shard shard) {
     hostNodeIds = ClusterSnapshot.getHostNodeIds(shard.getPlacement());
   }
 

@@ -9,15 +9,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardRouteTest {
-  /** Release 0.3.0 closes a connection of an unknown class, and only CONTROL has datagrams. */
+  /** Only CONTROL has datagrams. */
   @ParameterizedTest
-  @CsvSource({"4,sin,0,LOOKUP", "3,sin,0,CONTROL", "4,usw,0,CONTROL", "4,usw,1000,READ"})
+  @CsvSource({"sin,0,LOOKUP", "usw,0,CONTROL", "usw,1000,READ"})
   void givesOnlyLookupsAtHomeTheirOwnClass(
-      int featureVersion, String readerRegion, int maxInlineBytes, TrafficClass expected) {
+      String readerRegion, int maxInlineBytes, TrafficClass expected) {
     Shard.Builder shard = Shard.newBuilder().setId(1).setHomeRegion("sin");
     shard.getPlacementBuilder().addVoterNodeIds(1);
     var route = new ShardRoute(shard.build(), /* health= */ null, /* queueDelays= */ null);
-    route.followMap(shard.build(), featureVersion);
+    route.followMap(shard.build());
     var builder = ShardRequest.newBuilder();
     builder
         .getQueryBuilder()

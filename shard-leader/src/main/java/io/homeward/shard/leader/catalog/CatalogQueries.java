@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.CatalogStatistics;
 import io.homeward.protocol.extents.ExtentRow;
@@ -98,7 +97,6 @@ final class CatalogQueries {
       }
       reference.setNeedsTailReport(
           isPlaced
-              && environment.hasFeatureVersion(FeatureVersion.V4)
               && ExtentRows.getRegion(row).equals(homeRegion)
               && ExtentRows.mayHaveUnscheduledTail(row));
       if (isPlaced && allowsInterimReplicas(ExtentRows.getRegion(row))) {

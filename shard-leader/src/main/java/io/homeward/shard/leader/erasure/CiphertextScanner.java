@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
 import io.homeward.cluster.view.DiskUsage;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.consensus.ReadSize;
 import io.homeward.protocol.erasure.EraseIndexFilesRequest;
@@ -53,9 +52,7 @@ public final class CiphertextScanner {
   public void tick() {
     Duration interval = environment.settings().eraseDeadline().dividedBy(PASSES_PER_DEADLINE);
     Duration delay = hasFinishedPass ? interval : Comparators.min(interval, MAX_FIRST_DELAY);
-    if (isBusy
-        || environment.getNanoTime() - lastPassNanos < delay.toNanos()
-        || !environment.hasFeatureVersion(FeatureVersion.V4)) {
+    if (isBusy || environment.getNanoTime() - lastPassNanos < delay.toNanos()) {
       return;
     }
     isBusy = true;
