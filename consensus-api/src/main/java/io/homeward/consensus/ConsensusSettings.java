@@ -9,8 +9,8 @@ import java.util.Optional;
  *
  * @param electionTimeout how long a follower waits for its leader before it starts an election. It
  *     grows up to eightfold while timeouts repeat, as on an overloaded machine.
- * @param batchInterval a group proposes one log entry per interval, or two from 16 commands per
- *     interval, unless entries are full. Longer intervals save CPU and fsyncs, and add as much to a
+ * @param batchInterval a group proposes one log entry per interval, unless entries are full, and
+ *     confirms one round of reads. Longer intervals save CPU and fsyncs, and add as much to a
  *     commit.
  * @param snapshotIntervalBytes the log growth after which a replica takes a snapshot. It bounds the
  *     replay after a restart.
@@ -30,7 +30,7 @@ public record ConsensusSettings(
   public static final ConsensusSettings DEFAULTS =
       new ConsensusSettings(
           Duration.ofMillis(500),
-          Duration.ofMillis(4),
+          Duration.ofMillis(2),
           32 << 20,
           256 << 20,
           16 << 20,

@@ -24,7 +24,12 @@ public enum TrafficClass {
    * Lookups within the home region, since feature version 4. The leaders' loop serves them, which
    * saves two wake-ups but may wait for a disk, as {@link #CONTROL} must not.
    */
-  LOOKUP;
+  LOOKUP,
+  /**
+   * A leader's log entries, since feature version 5. The thread that writes the follower's log
+   * serves them, which saves two wake-ups but waits for a disk, as {@link #CONSENSUS} must not.
+   */
+  LOG_ENTRIES;
 
   /** Returns whether calls may overtake each other, and so may take several paths. */
   public boolean mayReorder() {

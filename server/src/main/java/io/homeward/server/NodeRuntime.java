@@ -19,6 +19,7 @@ import io.homeward.common.SerialScheduler;
 import io.homeward.common.WaitStage;
 import io.homeward.common.WallClock;
 import io.homeward.consensus.GroupHost;
+import io.homeward.consensus.jraft.LogThread;
 import io.homeward.consensus.raft.RaftHost;
 import io.homeward.gateway.Gateway;
 import io.homeward.operations.LocalRoles;
@@ -232,6 +233,7 @@ public final class NodeRuntime implements AutoCloseable {
     EventLoops shardLoops = startLoops("shard", config.hasRole(NodeRole.INDEX) ? loopCount : 1);
     EventLoopScheduler indexLoop = startLoops("index", 1).getScheduler(0);
     EventLoopScheduler consensusLoop = startLoops("consensus", 1).getScheduler(0);
+    EventLoopScheduler logLoop = startLoops("raft-log", 1).getScheduler(0);
     EventLoops listingLoops = startLoops("listing", 1);
     // A node with one event loop has too few cores to gain from further threads.
     boolean hasStorageThreads = config.hasRole(NodeRole.STORAGE) && loopCount > 1;
@@ -258,6 +260,7 @@ public final class NodeRuntime implements AutoCloseable {
     rpc.enableRequestTimeouts(() -> mapCopy.getFeatureVersion() >= FeatureVersion.V5);
     if (config.hasRole(NodeRole.INDEX)) {
       rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop);
+      rpc.setServingLoop(TrafficClass.LOG_ENTRIES, logLoop);
       rpc.setServingLoop(TrafficClass.LOOKUP, indexLoop);
       rpc.setDatagramServingLoop(indexLoop);
     }
@@ -302,6 +305,7 @@ public final class NodeRuntime implements AutoCloseable {
                     config.consensus(),
                     rpc.getClient(consensusLoop),
                     rpc,
+                    new LogThread(logLoop, () -> mapCopy.getFeatureVersion() >= FeatureVersion.V5),
                     meters,
                     onFatalError))
             : new RefusingGroupHost();

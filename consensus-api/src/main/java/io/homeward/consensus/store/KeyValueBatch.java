@@ -95,15 +95,25 @@ public final class KeyValueBatch implements KeyValueReader {
 
   @Override
   public KeyValueCursor openCursor(byte[] startKey, byte[] endKey) {
-    return new MergingCursor(startKey, endKey);
+    return mergeCursor(base.openCursor(startKey, endKey), startKey, endKey);
+  }
+
+  /** Returns whether {@link #forEachChange} has {@code key}. */
+  public boolean hasChange(byte[] key) {
+    return changes.containsKey(key);
+  }
+
+  /** Takes over {@code baseCursor}, which is new and has this range, and adds the changes to it. */
+  public KeyValueCursor mergeCursor(KeyValueCursor baseCursor, byte[] startKey, byte[] endKey) {
+    return new MergingCursor(baseCursor, startKey, endKey);
   }
 
   private final class MergingCursor extends EntryCursor {
     private final KeyValueCursor baseCursor;
 
-    MergingCursor(byte[] startKey, byte[] endKey) {
+    MergingCursor(KeyValueCursor baseCursor, byte[] startKey, byte[] endKey) {
       super(startKey, endKey);
-      baseCursor = base.openCursor(startKey, endKey);
+      this.baseCursor = baseCursor;
       openCursorCount++;
       setEntry(merge(changes.ceilingEntry(startKey)));
     }

@@ -17,18 +17,17 @@ public final class CachedRowReader implements KeyValueReader {
     }
   }
 
-  private final RocksKeyValueStore rows;
+  private final BufferedRows rows;
   private int rowCount;
 
-  private CachedRowReader(RocksKeyValueStore rows) {
+  private CachedRowReader(BufferedRows rows) {
     this.rows = rows;
   }
 
   /**
    * Returns nothing if {@code query} opens a cursor, or reads many rows or one that is not cached.
    */
-  public static <T> Optional<T> tryQuery(
-      RocksKeyValueStore rows, Function<KeyValueReader, T> query) {
+  public static <T> Optional<T> tryQuery(BufferedRows rows, Function<KeyValueReader, T> query) {
     try {
       return Optional.of(query.apply(new CachedRowReader(rows)));
     } catch (AbortedQueryException _) {

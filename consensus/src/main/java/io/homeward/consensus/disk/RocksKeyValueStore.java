@@ -145,7 +145,11 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public KeyValueBatch createBatch() {
-    return new KeyValueBatch(this, () -> new NativeChanges(database, this::reportFailure));
+    return new KeyValueBatch(this, this::openOverflow);
+  }
+
+  KeyValueBatch.Overflow openOverflow() {
+    return new NativeChanges(database, this::reportFailure);
   }
 
   @Override

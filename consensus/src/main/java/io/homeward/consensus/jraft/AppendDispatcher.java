@@ -23,6 +23,12 @@ import java.util.function.LongSupplier;
 final class AppendDispatcher {
   static final Duration LAZY_INTERVAL = Duration.ofMillis(20);
 
+  /**
+   * While the majority takes this long, all followers are eager. Such latencies vary so much that
+   * the first answers of all come far sooner than those of the chosen ones.
+   */
+  static final Duration MIN_SLOW_LATENCY = Duration.ofMillis(2);
+
   /** The messages with which a group seeks one majority: for an entry, or for a read. */
   private record Round(AppendMessage.Source source, long lastIndex) {}
 
@@ -96,7 +102,7 @@ final class AppendDispatcher {
       (voters.contains(target) ? candidates : dueStreams).add(getStream(target));
     }
     int eagerCount = voters.size() / 2;
-    if (candidates.size() <= eagerCount) {
+    if (candidates.size() <= eagerCount || eagerCount == 0) {
       dueStreams.addAll(candidates);
       return;
     }
@@ -104,6 +110,11 @@ final class AppendDispatcher {
     FollowerStream successor = streamsByNodeId.get(firstVoterId);
     candidates.forEach(stream -> stream.setPreferred(stream.equals(successor)));
     candidates.sort(Comparator.comparingLong(stream -> stream.estimateCostNanos(nowNanos)));
+    if (candidates.get(eagerCount - 1).getLatencyNanos() >= MIN_SLOW_LATENCY.toNanos()) {
+      candidates.forEach(stream -> stream.setEager(true));
+      dueStreams.addAll(candidates);
+      return;
+    }
     for (int rank = 0; rank < candidates.size(); rank++) {
       candidates.get(rank).setEager(rank < eagerCount);
     }

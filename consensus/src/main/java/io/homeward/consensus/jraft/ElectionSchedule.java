@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.collect.Comparators;
 import io.homeward.consensus.ConsensusSettings;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,10 @@ final class ElectionSchedule {
 
   void setTimeout(Duration timeout) {
     timeoutMillis = timeout.toMillis();
+  }
+
+  long getTimeoutNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
   }
 
   /** Takes the node's lock, which {@link #getRemainingNanos} must not do under that of a timer. */

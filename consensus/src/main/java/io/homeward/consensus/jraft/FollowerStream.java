@@ -1,6 +1,5 @@
 package io.homeward.consensus.jraft;
 
-import com.google.common.primitives.Longs;
 import io.homeward.common.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,11 +43,15 @@ final class FollowerStream {
     this.isPreferred = isPreferred;
   }
 
+  long getLatencyNanos() {
+    return Math.max(appendLatencyNanos, heartbeatLatencyNanos);
+  }
+
   /** Returns the cost by which followers are ranked. It grows while a message is unanswered. */
   long estimateCostNanos(long nowNanos) {
     long waitNanos =
         sendNanosByMessage.isEmpty() ? 0 : nowNanos - sendNanosByMessage.firstEntry().getValue();
-    long latencyNanos = Longs.max(waitNanos, appendLatencyNanos, heartbeatLatencyNanos);
+    long latencyNanos = Math.max(waitNanos, getLatencyNanos());
     return isEager || isPreferred
         ? latencyNanos
         : SWITCH_FACTOR * latencyNanos + SWITCH_MARGIN_NANOS;

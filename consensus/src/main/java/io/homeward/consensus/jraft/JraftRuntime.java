@@ -8,6 +8,7 @@ import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.protocol.consensus.RaftResponse;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcMethod;
+import io.homeward.rpc.TrafficClass;
 import io.homeward.rpc.auth.Callers;
 import java.util.Arrays;
 import java.util.Map;
@@ -61,6 +62,7 @@ public final class JraftRuntime {
 
   private final int hostNumber = HOST_COUNT.incrementAndGet();
   private final RpcClient rpcClient;
+  private final LogThread logThread;
   private final NetworkInbox networkInbox;
   private final LogWriter logWriter;
   private final LeaderWatch leaderWatch;
@@ -68,12 +70,28 @@ public final class JraftRuntime {
   private final ThreadPoolExecutor blockingExecutor = new GroupThreadPool();
   private final Map<Integer, String> groupNames = new ConcurrentHashMap<>();
 
-  public JraftRuntime(RpcClient rpcClient) {
+  public JraftRuntime(RpcClient rpcClient, LogThread logThread) {
+    this.logThread = logThread;
     this.rpcClient = rpcClient;
     leaderWatch = new LeaderWatch(rpcClient);
     networkInbox = new NetworkInbox(rpcClient.getScheduler());
-    logWriter = new LogWriter(rpcClient.getScheduler(), networkInbox);
+    logWriter = new LogWriter(logThread.scheduler(), rpcClient.getScheduler(), networkInbox);
     appendDispatcher = new AppendDispatcher(rpcClient.getScheduler(), logWriter::getRoundAgeNanos);
+    rpcClient.getScheduler().execute(SlicedCrc64::install);
+    logThread.scheduler().execute(SlicedCrc64::install);
+  }
+
+  /** Returns the class of the calls that carry log entries. */
+  TrafficClass getEntryTrafficClass() {
+    return logThread.isUsedByPeers().getAsBoolean()
+        ? TrafficClass.LOG_ENTRIES
+        : TrafficClass.CONSENSUS;
+  }
+
+  /** Opens the connections that an election and the new leader's first entries need. */
+  public void keepConnected(int nodeId) {
+    rpcClient.keepConnected(nodeId, TrafficClass.CONSENSUS);
+    rpcClient.keepConnected(nodeId, getEntryTrafficClass());
   }
 
   LeaderWatch getLeaderWatch() {
@@ -96,7 +114,7 @@ public final class JraftRuntime {
     return rpcClient;
   }
 
-  /** Returns the thread that sends and receives all appends. */
+  /** Returns the thread that sends all requests, and receives all but those with entries. */
   public Scheduler getNetworkScheduler() {
     return rpcClient.getScheduler();
   }
@@ -126,6 +144,11 @@ public final class JraftRuntime {
           TimeUnit.SECONDS,
           new SynchronousQueue<>(),
           Thread.ofPlatform().daemon().name("raft-blocking-", 1).factory());
+    }
+
+    @Override
+    protected void beforeExecute(Thread thread, Runnable task) {
+      SlicedCrc64.install();
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.LogManager.StableClosure;
 import io.homeward.common.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,9 +12,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -39,29 +37,22 @@ final class LogWriter {
     /** Blocks until no round uses the group's log. */
     void close() {
       queues.remove(this);
-      CompletableFuture.runAsync(events::close, executor).join();
+      CompletableFuture.runAsync(events::close, scheduler).join();
     }
   }
 
   /** The appends at the head of a queue, or else its first event, which has no entries. */
   private record Batch(GroupQueue queue, int eventCount, List<LogEntry> entries) {}
 
+  private final Scheduler scheduler;
   private final Scheduler networkScheduler;
   private final NetworkInbox networkInbox;
-  private final Executor executor =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          10,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().daemon().name("raft-log").factory());
   private final List<GroupQueue> queues = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isRoundRequested = new AtomicBoolean();
-  private volatile @Nullable Thread roundThread;
   private volatile @Nullable Long roundStartNanos;
 
-  LogWriter(Scheduler networkScheduler, NetworkInbox networkInbox) {
+  LogWriter(Scheduler scheduler, Scheduler networkScheduler, NetworkInbox networkInbox) {
+    this.scheduler = scheduler;
     this.networkScheduler = networkScheduler;
     this.networkInbox = networkInbox;
   }
@@ -74,9 +65,14 @@ final class LogWriter {
     return queue;
   }
 
+  /** Returns what sends the response to an append that has arrived on the current thread. */
+  Executor getAcknowledgementExecutor() {
+    return scheduler.isCurrentThread() ? Runnable::run : this::runOnNetwork;
+  }
+
   /** Runs {@code task} at once, unless a round calls: its tasks reach the network together. */
-  void runAcknowledgement(Runnable task) {
-    if (Thread.currentThread().equals(roundThread)) {
+  private void runOnNetwork(Runnable task) {
+    if (scheduler.isCurrentThread()) {
       networkInbox.addTask(task);
     } else {
       task.run();
@@ -95,16 +91,28 @@ final class LogWriter {
     }
     if (networkScheduler.isCurrentThread()) {
       // After the other groups' appends of the same packet or batch of proposals.
-      networkScheduler.execute(() -> executor.execute(this::runRound));
+      networkScheduler.execute(() -> scheduler.execute(this::runRound));
     } else {
-      executor.execute(this::runRound);
+      scheduler.execute(this::runRound);
     }
   }
 
   private void runRound() {
-    isRoundRequested.set(false);
-    roundThread = Thread.currentThread();
     roundStartNanos = System.nanoTime();
+    try {
+      writeBatches();
+    } finally {
+      roundStartNanos = null;
+      isRoundRequested.set(false);
+    }
+    if (queues.stream().anyMatch(queue -> queue.events.hasEvents())
+        && isRoundRequested.compareAndSet(false, true)) {
+      // Unlike a task, a timer runs after the loop has sent its responses and read its sockets.
+      scheduler.schedule(Duration.ZERO, this::runRound);
+    }
+  }
+
+  private void writeBatches() {
     List<Batch> batches = new ArrayList<>();
     Map<SharedLogServices, List<LogEntry>> appends = new LinkedHashMap<>();
     for (GroupQueue queue : queues) {
@@ -120,10 +128,6 @@ final class LogWriter {
     networkInbox.flush();
     runBatches(batches, /* hasEntries= */ false);
     networkInbox.flush();
-    roundStartNanos = null;
-    if (batches.stream().anyMatch(batch -> batch.queue().events.hasEvents())) {
-      requestRound();
-    }
   }
 
   private static void runBatches(List<Batch> batches, boolean hasEntries) {

@@ -27,25 +27,33 @@ final class PrivateFields {
   }
 
   static <T> @Nullable T readNullableField(Object owner, String name, Class<T> type) {
+    return type.cast(readValue(getField(owner.getClass(), name), owner));
+  }
+
+  static <T> T readStaticField(Class<?> ownerClass, String name, Class<T> type) {
+    return type.cast(Objects.requireNonNull(readValue(getField(ownerClass, name), null), name));
+  }
+
+  private static @Nullable Object readValue(Field field, @Nullable Object owner) {
     try {
-      return type.cast(getField(owner, name).get(owner));
+      return field.get(owner);
     } catch (IllegalAccessException e) {
-      throw new LinkageError("Cannot read the field name=" + name, e);
+      throw new LinkageError("Cannot read the field name=" + field.getName(), e);
     }
   }
 
   static void writeField(Object owner, String name, Object value) {
     try {
-      getField(owner, name).set(owner, value);
+      getField(owner.getClass(), name).set(owner, value);
     } catch (IllegalAccessException e) {
       throw new LinkageError("Cannot write the field name=" + name, e);
     }
   }
 
-  private static Field getField(Object owner, String name) {
-    Field field = FIELDS_BY_NAME.get(owner.getClass()).get(name);
+  private static Field getField(Class<?> ownerClass, String name) {
+    Field field = FIELDS_BY_NAME.get(ownerClass).get(name);
     if (field == null) {
-      throw new LinkageError(owner.getClass() + " lacks the field name=" + name);
+      throw new LinkageError(ownerClass + " lacks the field name=" + name);
     }
     return field;
   }

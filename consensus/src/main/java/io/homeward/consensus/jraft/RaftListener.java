@@ -10,8 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Receives the events of a {@link RaftNode} one at a time, in log order. No method may wait for a
- * scheduler, which may itself be waiting for room in that thread's queue.
+ * Receives the events of a {@link RaftNode} one at a time, in log order. No method may wait long
+ * for a scheduler, which may itself be waiting for room in that thread's queue.
  */
 public interface RaftListener {
   /** A committed entry. {@code proposal} is what this node proposed it with, if it did. */

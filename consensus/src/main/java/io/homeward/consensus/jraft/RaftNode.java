@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import com.google.common.collect.Comparators;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.disk.DiskException;
@@ -56,6 +57,8 @@ public final class RaftNode {
   private final ReadWriteLock stopLock = new ReentrantReadWriteLock();
 
   private final RunningTasks blockingRequests = new RunningTasks();
+  private final MessageGaps gaps = new MessageGaps();
+  private volatile Duration requestedTimeout = Duration.ZERO;
   private volatile @Nullable NodeQueues queues;
   private volatile boolean isStopped;
 
@@ -79,7 +82,8 @@ public final class RaftNode {
             .setServerId(node.getServerId().toString())
             .build();
     options =
-        new RaftSender.RoutedNodeOptions(runtime, groupId, listener::isStalled, this::listVoters);
+        new RaftSender.RoutedNodeOptions(
+            runtime, groupId, listener::isStalled, this::listVoters, this::recordMessage);
     stateMachine = new ListenerStateMachine(member.getNodeId(), listener);
     options.setFsm(stateMachine);
     storage = new SharedLogServices(disk.getLog(), listener::onFailure, meters);
@@ -109,6 +113,7 @@ public final class RaftNode {
 
   /** Blocks until the node has loaded its snapshot. It is in no configuration yet. */
   public void start(Duration electionTimeout) throws IOException {
+    requestedTimeout = electionTimeout;
     options.setElectionTimeoutMs((int) electionTimeout.toMillis());
     deriveIntervals(electionTimeout);
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
@@ -127,7 +132,9 @@ public final class RaftNode {
 
   /** Blocks until the node acknowledges nothing more and has finished with the disk. */
   public void stop() {
-    isStopped = true;
+    synchronized (this) {
+      isStopped = true;
+    }
     runtime.getLeaderWatch().removeSchedule(elections);
     node.shutdown();
     try {
@@ -162,19 +169,20 @@ public final class RaftNode {
         RaftReceiver.createClosure(new CompletableFuture<>()));
   }
 
-  /** Call it on the network scheduler, which keeps appends in order. */
+  /** Call it on the thread that has read {@code request}, which keeps appends in order. */
   public CompletableFuture<RaftResponse> handleRequest(RaftRequest request) {
     var response = new CompletableFuture<RaftResponse>();
     if (listener.isStalled()) {
       response.completeExceptionally(
           new ConsensusException(ConsensusException.Reason.REFUSED, "The replica is stalled"));
     } else if (request.getKind() == RaftRequest.Kind.KIND_APPEND_ENTRIES) {
+      recordMessage();
       var acknowledgement = new CompletableFuture<RaftResponse>();
       receiver.handleRequest(request, acknowledgement);
       return acknowledgement.isDone()
           ? acknowledgement
           : acknowledgement.whenCompleteAsync(
-              (_, _) -> {}, runtime.getLogWriter()::runAcknowledgement);
+              (_, _) -> {}, runtime.getLogWriter().getAcknowledgementExecutor());
     } else {
       runtime
           .getBlockingExecutor()
@@ -240,13 +248,27 @@ public final class RaftNode {
   }
 
   /**
-   * Call it about once a second on one thread, after {@link #start}. An unchanged value restarts no
-   * timer.
+   * Call it about once a second, after {@link #start}. An unchanged value restarts no timer. The
+   * timeout is longer while {@link MessageGaps} demands it.
    */
   public void setElectionTimeout(Duration electionTimeout) {
     elections.updateTurn();
+    requestedTimeout = electionTimeout;
+    applyElectionTimeout();
+  }
+
+  private void recordMessage() {
+    if (gaps.recordMessage(System.nanoTime(), elections.getTimeoutNanos())) {
+      // Without CPU, the group's scheduler may not call again for seconds.
+      runtime.getBlockingExecutor().execute(this::applyElectionTimeout);
+    }
+  }
+
+  private synchronized void applyElectionTimeout() {
+    Duration electionTimeout =
+        Comparators.max(requestedTimeout, gaps.getMinTimeout(System.nanoTime()));
     int timeoutMillis = (int) electionTimeout.toMillis();
-    if (timeoutMillis != options.getElectionTimeoutMs()) {
+    if (timeoutMillis != options.getElectionTimeoutMs() && !isStopped) {
       deriveIntervals(electionTimeout);
       NodeTimers.resetTimers(node, timeoutMillis);
     }

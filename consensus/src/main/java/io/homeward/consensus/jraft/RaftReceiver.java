@@ -102,7 +102,7 @@ final class RaftReceiver {
    * Hides the commit index from most requests, so that a follower applies in fewer and larger
    * batches, with fewer thread switches. Nobody waits for a follower to apply.
    */
-  private AppendEntriesRequest deferCommit(AppendEntriesRequest request) {
+  private synchronized AppendEntriesRequest deferCommit(AppendEntriesRequest request) {
     long nowNanos = System.nanoTime();
     deferredBytes += request.getData().size();
     if (deferredBytes < MAX_DEFERRED_BYTES && nowNanos - lastCommitNanos < MAX_DEFERRAL.toNanos()) {

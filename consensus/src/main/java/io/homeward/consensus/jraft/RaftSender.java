@@ -41,6 +41,7 @@ final class RaftSender implements RpcClient, AppendMessage.Source {
     private final int groupId;
     private final BooleanSupplier isStalled;
     private final Supplier<List<Member>> listVoters;
+    private final Runnable onAppendResponse;
     private final Map<Integer, Long> heartbeatMillisByNodeId = new ConcurrentHashMap<>();
     private final Map<Integer, Long> busyNanosByNodeId = new ConcurrentHashMap<>();
 
@@ -48,7 +49,9 @@ final class RaftSender implements RpcClient, AppendMessage.Source {
         JraftRuntime runtime,
         int groupId,
         BooleanSupplier isStalled,
-        Supplier<List<Member>> listVoters) {
+        Supplier<List<Member>> listVoters,
+        Runnable onAppendResponse) {
+      this.onAppendResponse = onAppendResponse;
       this.listVoters = listVoters;
       this.runtime = runtime;
       this.groupId = groupId;
@@ -146,6 +149,7 @@ final class RaftSender implements RpcClient, AppendMessage.Source {
       return sendRequest(target, APPEND_TYPE, request, getOptions().getRpcDefaultTimeout())
           .thenApply(
               response -> {
+                getOptions().onAppendResponse.run();
                 if (response instanceof RpcRequests.ErrorResponse error
                     && error.getErrorCode() == RaftError.EBUSY.getNumber()) {
                   getOptions().busyNanosByNodeId.put(target.getNodeId(), System.nanoTime());
@@ -156,6 +160,7 @@ final class RaftSender implements RpcClient, AppendMessage.Source {
     return sendRequest(target, APPEND_TYPE, request, MIN_TIMEOUT_MILLIS)
         .thenApply(
             response -> {
+              getOptions().onAppendResponse.run();
               getOptions()
                   .heartbeatMillisByNodeId
                   .put(
@@ -176,7 +181,7 @@ final class RaftSender implements RpcClient, AppendMessage.Source {
             .build();
     var callOptions =
         new CallOptions(
-            type.kind() == Kind.KIND_GET_FILE ? TrafficClass.WRITE : TrafficClass.CONSENSUS,
+            selectTrafficClass(request),
             Duration.ofMillis(
                 Longs.max(timeoutMillis, getOptions().getElectionTimeoutMs(), MIN_TIMEOUT_MILLIS)));
     return getOptions()
@@ -184,6 +189,19 @@ final class RaftSender implements RpcClient, AppendMessage.Source {
         .getRpcClient()
         .call(target.getNodeId(), JraftRuntime.RAFT_METHOD, wrapped, callOptions)
         .thenApply(response -> parseResponse(type, response));
+  }
+
+  /**
+   * After a failure, JRaft sends only probes until one is accepted. So a follower whose log thread
+   * is blocked gets no further connections for it.
+   */
+  private TrafficClass selectTrafficClass(Message request) {
+    return switch (request) {
+      case RpcRequests.GetFileRequest _ -> TrafficClass.WRITE;
+      case RpcRequests.AppendEntriesRequest append when append.getEntriesCount() > 0 ->
+          getOptions().runtime.getEntryTrafficClass();
+      default -> TrafficClass.CONSENSUS;
+    };
   }
 
   private RoutedNodeOptions getOptions() {

@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.consensus.disk.BufferedRows;
 import io.homeward.consensus.disk.GroupLog;
-import io.homeward.consensus.disk.RocksKeyValueStore;
 import io.homeward.consensus.jraft.RaftNode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +57,7 @@ final class ErasureCycle {
   /** The applied index when the latest step ended. */
   private long stepEndIndex;
 
-  private @Nullable RocksKeyValueStore compactedRows;
+  private @Nullable BufferedRows compactedRows;
 
   ErasureCycle(
       ReplicaInstance.Context<?, ?> context,
@@ -111,16 +111,19 @@ final class ErasureCycle {
   private void compactRowsIfDue(Duration period) {
     long nowMillis = scheduler.getEpochMillis();
     boolean isRequested = requestedIndex > erasedIndex && getAppliedIndex() >= requestedIndex;
-    if (context.applier().getRows() instanceof RocksKeyValueStore rows
+    if (context.applier().getRows() instanceof BufferedRows rows
         && !host.spaceMonitor().getSpace().isFull()
         && (isRequested
-            || Math.abs(nowMillis - rows.loadErasureMillis(nowMillis))
+            || Math.abs(nowMillis - rows.getStore().loadErasureMillis(nowMillis))
                 >= period.toMillis() * periodRatio)) {
       coveredIndex = isRequested ? getAppliedIndex() : 0;
       compactedRows = rows;
       runStep(
-          host.disk()
-              .thenCompose(disk -> host.runBlocking(() -> disk.eraseDeletedRows(rows, nowMillis))),
+          rows.flushChanges()
+              .thenCompose(
+                  store ->
+                      host.runBlocking(
+                          () -> host.disk().join().eraseDeletedRows(store, nowMillis))),
           Step.TAKE_SNAPSHOT);
     }
   }

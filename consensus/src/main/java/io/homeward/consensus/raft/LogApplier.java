@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.StateMachine;
+import io.homeward.consensus.disk.BufferedRows;
 import io.homeward.consensus.disk.DiskException;
 import io.homeward.consensus.disk.GroupDisk;
 import io.homeward.consensus.disk.RocksKeyValueStore;
@@ -19,13 +20,16 @@ import io.homeward.protocol.consensus.LogBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +42,14 @@ final class LogApplier<C extends MessageLite, R> {
 
   /** About a second of a starved node's work. A new leader serves nothing until it is applied. */
   private static final long MAX_QUEUED_BYTES = 2 << 20;
+
+  /**
+   * A replay commits the whole log at once, and parses faster than it applies. Beyond this size it
+   * pauses, so that it neither fills the heap nor delays the scheduler's other tasks for long.
+   */
+  private static final long MAX_REPLAY_BYTES = 2 * MAX_QUEUED_BYTES;
+
+  private static final Duration MAX_REPLAY_WAIT = Duration.ofMillis(50);
 
   /** Small entries can change many rows, so those that arrive together may need several writes. */
   private static final long TARGET_BATCH_BYTES = 4 << 20;
@@ -58,7 +70,7 @@ final class LogApplier<C extends MessageLite, R> {
   /** The applied index once the scheduler has run everything queued. */
   private volatile long queuedIndex;
 
-  private @Nullable RocksKeyValueStore store;
+  private @Nullable BufferedRows store;
   private AppliedState appliedState = AppliedState.getDefaultInstance();
   private CompletableFuture<Void> pendingDeletions = CompletableFuture.completedFuture(null);
   private long appliedBytes;
@@ -98,7 +110,7 @@ final class LogApplier<C extends MessageLite, R> {
   }
 
   long getStoreSizeBytes() {
-    return store == null ? 0 : store.getSizeBytes();
+    return store == null ? 0 : store.getStore().getSizeBytes();
   }
 
   boolean isQueueFull() {
@@ -107,12 +119,15 @@ final class LogApplier<C extends MessageLite, R> {
 
   /** Detaches the rows at once, and closes them in the background. */
   CompletableFuture<Void> closeRows() {
-    RocksKeyValueStore closed = store;
+    BufferedRows closed = store;
     store = null;
     appliedState = AppliedState.getDefaultInstance();
     return closed == null
         ? pendingDeletions
-        : pendingDeletions.thenCompose(_ -> host.runBlocking(closed::close));
+        : closed
+            .releaseStore(/* keepsOpenBatch= */ !hasFailed)
+            .thenCombine(pendingDeletions, (rows, _) -> rows)
+            .thenCompose(rows -> host.runBlocking(rows::close));
   }
 
   void openRows(GroupDisk disk) throws IOException {
@@ -127,7 +142,8 @@ final class LogApplier<C extends MessageLite, R> {
 
   /** The checkpoint may be ahead of its snapshot; its applied index makes a replay skip that. */
   CompletableFuture<Void> saveCheckpoint(Path directory) {
-    return CompletableFuture.supplyAsync(this::getHealthyStore, scheduler)
+    return CompletableFuture.supplyAsync(() -> getHealthyStore().flushChanges(), scheduler)
+        .thenCompose(Function.identity())
         .thenCompose(rows -> host.runBlocking(() -> rows.createCheckpoint(directory)));
   }
 
@@ -153,7 +169,18 @@ final class LogApplier<C extends MessageLite, R> {
       long committedNanos = scheduler.getNanoTime();
       scheduler.execute(
           () -> runUnlessFailed(() -> applyEntries(parsed, parsedBytes, committedNanos)));
+      if (queuedBytes.get() > MAX_REPLAY_BYTES
+          && !host.runtime().getNetworkScheduler().isCurrentThread()) {
+        awaitQueuedTasks();
+      }
     }
+  }
+
+  /** The wait has a timeout, because the scheduler may itself wait for this thread. */
+  private void awaitQueuedTasks() {
+    CompletableFuture.runAsync(() -> {}, scheduler)
+        .completeOnTimeout(null, MAX_REPLAY_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   @SuppressWarnings("unchecked") // Only this group's ProposalQueue proposes entries.
@@ -199,8 +226,8 @@ final class LogApplier<C extends MessageLite, R> {
   /** Applies at least one of {@code entries}, and adds to {@code completions}. */
   private void writeBatch(
       Iterator<ParsedEntry<C, R>> entries, List<Runnable> completions, long committedNanos) {
-    RocksKeyValueStore rows = getHealthyStore();
-    KeyValueBatch batch = rows.createBatch();
+    BufferedRows rows = getHealthyStore();
+    KeyValueBatch batch = rows.getOpenBatch();
     AppliedState.Builder state = appliedState.toBuilder().setFormatVersion(FORMAT_VERSION);
     while (entries.hasNext()
         && batch.getHeapBytes() < TARGET_BATCH_BYTES
@@ -221,7 +248,7 @@ final class LogApplier<C extends MessageLite, R> {
     }
     appliedState = state.build();
     batch.put(APPLIED_STATE_KEY, appliedState.toByteArray());
-    rows.write(batch);
+    rows.finishChanges(/* mayWriteHere= */ completions.isEmpty());
   }
 
   private void queueRows(GroupDisk disk, HostContext.BlockingCall<RocksKeyValueStore> opening)
@@ -237,14 +264,20 @@ final class LogApplier<C extends MessageLite, R> {
     // The rows change hands even after a failure, so that closeRows closes them.
     scheduler.execute(
         () -> {
-          RocksKeyValueStore previous = store;
-          store = rows;
+          BufferedRows previous = store;
+          store =
+              new BufferedRows(
+                  rows,
+                  host.runtime().getBlockingExecutor(),
+                  failure -> scheduler.execute(() -> fail(failure)));
           appliedState = state;
           if (previous != null) {
             // Whatever a failed deletion leaves behind is deleted at the next start.
             pendingDeletions =
-                pendingDeletions
-                    .thenCompose(_ -> host.runBlocking(() -> disk.deleteRows(previous)))
+                previous
+                    .releaseStore(/* keepsOpenBatch= */ false)
+                    .thenCombine(pendingDeletions, (replaced, _) -> replaced)
+                    .thenCompose(replaced -> host.runBlocking(() -> disk.deleteRows(replaced)))
                     .exceptionally(_ -> null);
           }
           runUnlessFailed(() -> stateMachine.reloadState(rows));
@@ -271,13 +304,17 @@ final class LogApplier<C extends MessageLite, R> {
         task.run();
       }
     } catch (RuntimeException | Error e) {
-      // No later entry may be applied on top of the missing one.
-      hasFailed = true;
-      onFailure.accept(e);
+      fail(e);
     }
   }
 
-  RocksKeyValueStore getHealthyStore() {
+  private void fail(Throwable failure) {
+    // No later entry may be applied on top of the missing one.
+    hasFailed = true;
+    onFailure.accept(failure);
+  }
+
+  BufferedRows getHealthyStore() {
     if (hasFailed) {
       throw new IllegalStateException("The state machine has failed");
     }

@@ -28,7 +28,8 @@ final class MessageSchema {
     }
   }
 
-  private record Field(FieldDescriptor descriptor, int wireType, @Nullable MessageSchema schema) {}
+  private record Field(
+      FieldDescriptor descriptor, int wireType, boolean isEnum, @Nullable MessageSchema schema) {}
 
   private final String name;
   private final @Nullable Field[] fieldsByNumber;
@@ -44,8 +45,9 @@ final class MessageSchema {
         schema = visitedTypes.get(field.getMessageType());
         schema = schema != null ? schema : new MessageSchema(field.getMessageType(), visitedTypes);
       }
+      boolean isEnum = field.getType() == FieldDescriptor.Type.ENUM;
       fieldsByNumber[field.getNumber()] =
-          new Field(field, field.getLiteType().getWireType(), schema);
+          new Field(field, field.getLiteType().getWireType(), isEnum, schema);
     }
   }
 
@@ -68,8 +70,7 @@ final class MessageSchema {
           || (wireType != field.wireType() && !(isDelimited && field.descriptor().isPackable()))) {
         throw new UnknownContentException("field number=%d of %s".formatted(number, name));
       }
-      boolean isEnum = field.descriptor().getType() == FieldDescriptor.Type.ENUM;
-      if (field.schema() == null && !isEnum) {
+      if (field.schema() == null && !field.isEnum()) {
         input.skipField(tag);
       } else if (isDelimited) {
         int outerLimit = input.pushLimit(input.readRawVarint32());

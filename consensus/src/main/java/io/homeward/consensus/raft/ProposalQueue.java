@@ -31,12 +31,6 @@ import java.util.function.ToLongFunction;
 final class ProposalQueue<C extends MessageLite, R> {
   static final int FORMAT_VERSION = 1;
 
-  /**
-   * An entry costs as much CPU as a dozen commands, so only a group that receives this many per
-   * batch interval proposes twice in each. See journal/decisions/raft-batching.md.
-   */
-  private static final int BUSY_COMMAND_COUNT = 16;
-
   /** Covers the p99 of replication, so that an entry rarely waits for an earlier one. */
   private static final int MAX_ENTRIES_IN_FLIGHT = 8;
 
@@ -108,7 +102,6 @@ final class ProposalQueue<C extends MessageLite, R> {
   private final Timer applyWait;
   private final Deque<Proposal> waiting = new ArrayDeque<>();
   private final Deque<Proposal> inFlight = new ArrayDeque<>();
-  private long lastEntryNanos;
   private long pendingCostlyRowCount;
 
   private boolean isFlushScheduled;
@@ -128,7 +121,6 @@ final class ProposalQueue<C extends MessageLite, R> {
     replicationWait = WaitStage.REPLICATION.register(host.meters());
     applyWait = WaitStage.APPLY.register(host.meters());
     pace = new BatchPace(scheduler);
-    lastEntryNanos = scheduler.getNanoTime();
   }
 
   CompletableFuture<R> addCommand(C command) {
@@ -226,7 +218,7 @@ final class ProposalQueue<C extends MessageLite, R> {
     long nowNanos = scheduler.getNanoTime();
     proposal.proposedNanos = nowNanos;
     queueWait.record(nowNanos - proposal.openedNanos, NANOSECONDS);
-    pace.recordBatch(chooseInterval(proposal.commands.size(), nowNanos));
+    pace.recordBatch(batchIntervalNanos);
     proposal.batch =
         LogBatch.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
@@ -237,12 +229,5 @@ final class ProposalQueue<C extends MessageLite, R> {
             .build();
     node.propose(scheduler, clock.term(), proposal.batch.toByteArray(), proposal);
     scheduleFlush();
-  }
-
-  private long chooseInterval(int commandCount, long nowNanos) {
-    long elapsedNanos = Math.max(batchIntervalNanos / 2, nowNanos - lastEntryNanos);
-    lastEntryNanos = nowNanos;
-    boolean isBusy = commandCount * batchIntervalNanos >= BUSY_COMMAND_COUNT * elapsedNanos;
-    return isBusy ? batchIntervalNanos / 2 : batchIntervalNanos;
   }
 }

@@ -20,9 +20,9 @@ import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.StateMachine;
 import io.homeward.consensus.Terms;
 import io.homeward.consensus.WitnessReport;
+import io.homeward.consensus.disk.BufferedRows;
 import io.homeward.consensus.disk.CachedRowReader;
 import io.homeward.consensus.disk.DiskException;
-import io.homeward.consensus.disk.RocksKeyValueStore;
 import io.homeward.consensus.membership.GroupFinder;
 import io.homeward.consensus.membership.GroupPeers;
 import io.homeward.consensus.membership.LocalReplica;
@@ -40,7 +40,6 @@ import io.homeward.protocol.consensus.ResumeMark;
 import io.homeward.protocol.consensus.ResumeRequest;
 import io.homeward.protocol.consensus.ResumeResponse;
 import io.homeward.protocol.erasure.ReplicaErasure;
-import io.homeward.rpc.TrafficClass;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
@@ -155,13 +154,12 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
     }
     // Followers talk to each other only in an election, which must not wait for handshakes.
     for (int nodeId : getAppliedState().getTargetVoterNodeIdsList()) {
-      host.runtime().getRpcClient().keepConnected(nodeId, TrafficClass.CONSENSUS);
+      host.runtime().keepConnected(nodeId);
     }
   }
 
-  /** Runs on the network scheduler. */
+  /** Runs on the thread that has read {@code request}. */
   CompletableFuture<RaftResponse> handleRaftRequest(RaftRequest request) {
-    host.runtime().getNetworkScheduler().checkOwnership("the Raft messages");
     ReplicaInstance<C, R> instance = getLifecycle().findRunning();
     if (instance == null
         || instance.getNode().getMember().getInstanceId() != request.getTargetInstanceId()) {
@@ -252,7 +250,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   /** A few cached rows take less time than the hand-over to another thread. */
   private <T> CompletableFuture<T> runQuery(ReadSize size, Function<KeyValueReader, T> query) {
-    RocksKeyValueStore rows = supervisor.getApplier().getHealthyStore();
+    BufferedRows rows = supervisor.getApplier().getHealthyStore();
     Optional<CompletableFuture<T>> cachedResult =
         size == ReadSize.FEW_ROWS
             ? CachedRowReader.tryQuery(rows, reader -> completedFuture(query.apply(reader)))
@@ -263,14 +261,16 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
     return cachedResult.orElseGet(
         () ->
             Futures.completeOn(
-                scheduler, host.readThreads().runQuery(rows.openSnapshot(), size, query)));
+                scheduler,
+                rows.openSnapshot()
+                    .thenCompose(snapshot -> host.readThreads().runQuery(snapshot, size, query))));
   }
 
   @Override
   public CompletableFuture<Void> prefetchRows(Supplier<List<byte[]>> keys) {
     // The check costs a read, which a small store would never regain.
     if (rowBytes <= host.settings().blockCacheBytes()
-        || !(getLocalState() instanceof RocksKeyValueStore rows)) {
+        || !(getLocalState() instanceof BufferedRows rows)) {
       return CompletableFuture.completedFuture(null);
     }
     List<byte[]> missingKeys = keys.get().stream().filter(key -> !rows.isCached(key)).toList();
@@ -281,7 +281,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
     CompletableFuture<Void> read =
         host.readThreads()
             .runQuery(
-                rows.openSnapshot(),
+                rows.getStore().openSnapshot(),
                 ReadSize.FEW_ROWS,
                 snapshot -> {
                   missingKeys.forEach(snapshot::get);

@@ -14,7 +14,9 @@ import io.homeward.consensus.disk.LogOwner;
 import io.homeward.consensus.disk.NodeDisk;
 import io.homeward.consensus.disk.OrphanedLogs;
 import io.homeward.consensus.jraft.JraftRuntime;
+import io.homeward.consensus.jraft.LogThread;
 import io.homeward.consensus.membership.MembershipMethods;
+import io.homeward.rpc.Envelope;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcServer;
 import io.micrometer.core.instrument.Gauge;
@@ -56,6 +58,7 @@ public final class RaftHost implements GroupHost, AutoCloseable {
       ConsensusSettings settings,
       RpcClient rpcClient,
       RpcServer rpcServer,
+      LogThread logThread,
       MeterRegistry meters,
       Consumer<Throwable> onFatalError) {
     var disk = new CompletableFuture<NodeDisk>();
@@ -65,7 +68,7 @@ public final class RaftHost implements GroupHost, AutoCloseable {
         new HostContext(
             nodeId,
             settings,
-            new JraftRuntime(rpcClient),
+            new JraftRuntime(rpcClient, logThread),
             new ReadThreads(),
             disk,
             new SpaceMonitor(),
@@ -99,11 +102,15 @@ public final class RaftHost implements GroupHost, AutoCloseable {
   }
 
   private void registerHandlers(RpcServer server, Scheduler scheduler) {
-    server.register(
+    server.registerOnAnyThread(
         JraftRuntime.RAFT_METHOD,
         scheduler,
-        (_, request) ->
-            findGroup(request.getGroupId()).thenCompose(group -> group.handleRaftRequest(request)));
+        (_, request) -> {
+          request.payload().release();
+          return findGroup(request.message().getGroupId())
+              .thenCompose(group -> group.handleRaftRequest(request.message()))
+              .thenApply(Envelope::of);
+        });
     server.register(
         MembershipMethods.INSPECT,
         scheduler,

@@ -93,10 +93,7 @@ final class ReplicaInstance<C extends MessageLite, R> implements RaftListener {
             context.applier()::estimateRowCount);
     readBarrier =
         new ReadBarrier(
-            scheduler,
-            context.tracker(),
-            node,
-            context.host().settings().batchInterval().dividedBy(2));
+            scheduler, context.tracker(), node, context.host().settings().batchInterval());
     erasure = new ErasureCycle(context, node, proposals, disk.getLog());
   }
 

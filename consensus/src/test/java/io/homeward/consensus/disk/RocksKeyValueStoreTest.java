@@ -3,6 +3,7 @@ package io.homeward.consensus.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
 import com.google.common.primitives.Ints;
 import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.store.KeyValueBatch;
@@ -13,16 +14,20 @@ import io.homeward.consensus.testing.InMemoryKeyValueStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +43,70 @@ class RocksKeyValueStoreTest {
     try (var disk = new NodeDisk(directory, ConsensusSettings.DEFAULTS);
         RocksKeyValueStore store = disk.openGroup(1, _ -> {}).openRows()) {
       runRandomBatches(store);
+    }
+  }
+
+  @Test
+  void bufferedRowsAndTheirSnapshotsHaveEveryChangeWhateverIsWritten(@TempDir Path directory)
+      throws IOException {
+    Queue<Runnable> writes = new ArrayDeque<>();
+    List<CompletableFuture<RocksKeyValueStore.RowSnapshot>> snapshots = new ArrayList<>();
+    List<Map<byte[], byte[]>> rowsAtSnapshots = new ArrayList<>();
+    try (var disk = new NodeDisk(directory, ConsensusSettings.DEFAULTS);
+        RocksKeyValueStore store = disk.openGroup(1, _ -> {}).openRows()) {
+      var rows = new BufferedRows(store, writes::add, _ -> {});
+      for (int round = 1; round <= 2000; round++) {
+        for (int changeCount = random.nextInt(6); changeCount > 0; changeCount--) {
+          changeKey(rows.getOpenBatch(), drawKey());
+        }
+        rows.finishChanges(/* mayWriteHere= */ false);
+        if (random.nextInt(3) == 0) {
+          snapshots.add(rows.openSnapshot());
+          rowsAtSnapshots.add(new TreeMap<>(expected));
+        }
+        while (!writes.isEmpty() && (round % 20 == 0 || random.nextInt(6) == 0)) {
+          writes.remove().run();
+        }
+        assertMatchesExpected(rows);
+        byte[] key = drawKey();
+        CachedRowReader.tryQuery(rows, reader -> Optional.ofNullable(reader.get(key)))
+            .ifPresent(value -> assertThat(value.orElse(null)).isEqualTo(expected.get(key)));
+      }
+
+      // A failure must not leave one open, because the store would wait for it.
+      try (var closer = Closer.create()) {
+        snapshots.forEach(snapshot -> closer.register(snapshot.join()::close));
+        for (int index = 0; index < snapshots.size(); index++) {
+          expected.clear();
+          expected.putAll(rowsAtSnapshots.get(index));
+          assertMatchesExpected(snapshots.get(index).join());
+        }
+      }
+    }
+  }
+
+  @Test
+  void bufferedBatchThatLeavesTheHeapSeesQueuedChanges(@TempDir Path directory) throws IOException {
+    try (var disk = new NodeDisk(directory, ConsensusSettings.DEFAULTS);
+        RocksKeyValueStore store = disk.openGroup(1, _ -> {}).openRows()) {
+      var rows =
+          new BufferedRows(store, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS), _ -> {});
+      byte[] key = {1};
+      rows.getOpenBatch().put(key, key);
+      var _ = rows.flushChanges();
+
+      for (int index = 0; index < 20; index++) {
+        rows.getOpenBatch().put(new byte[] {2, (byte) index}, new byte[1 << 20]);
+      }
+      assertThat(rows.get(key)).isEqualTo(key);
+      rows.getOpenBatch().delete(key);
+      rows.finishChanges(/* mayWriteHere= */ false);
+      rows.getOpenBatch().put(new byte[] {3}, key);
+      rows.releaseStore(/* keepsOpenBatch= */ true).join();
+
+      assertThat(store.get(key)).isNull();
+      assertThat(store.get(new byte[] {2, 19})).hasSize(1 << 20);
+      assertThat(store.get(new byte[] {3})).isEqualTo(key);
     }
   }
 
@@ -99,18 +168,19 @@ class RocksKeyValueStoreTest {
       // Moves the rows from memory to table files.
       store.eraseDeletedRows(0);
 
+      var buffered = new BufferedRows(store, Runnable::run, _ -> {});
       int uncachedCount = 0;
       for (int index = 0; index < 50_000; index++) {
         byte[] key = Ints.toByteArray(index);
         Function<KeyValueReader, Integer> query = rows -> Ints.fromByteArray(rows.get(key));
-        if (CachedRowReader.tryQuery(store, query).isEmpty()) {
+        if (CachedRowReader.tryQuery(buffered, query).isEmpty()) {
           uncachedCount++;
           store.get(key);
         }
-        assertThat(CachedRowReader.tryQuery(store, query)).contains(-index);
+        assertThat(CachedRowReader.tryQuery(buffered, query)).contains(-index);
       }
       assertThat(uncachedCount).isPositive();
-      assertThat(CachedRowReader.tryQuery(store, rows -> rows.openPrefixCursor(new byte[0])))
+      assertThat(CachedRowReader.tryQuery(buffered, rows -> rows.openPrefixCursor(new byte[0])))
           .isEmpty();
     }
   }

@@ -169,6 +169,23 @@ class AppendDispatcherTest {
   }
 
   @Test
+  void asksAllFollowersOnlyWhileTheMajorityIsSlow() {
+    for (int index = 2; index < 50; index++) {
+      sendRound(FOLLOWERS, createAppend(index));
+      scheduler.runFor(AppendDispatcher.MIN_SLOW_LATENCY.multipliedBy(2));
+      acceptAll();
+    }
+    sendRound(FOLLOWERS, createAppend(50));
+    assertThat(sent).map(Sent::nodeId).containsExactlyInAnyOrderElementsOf(FOLLOWERS);
+
+    for (int index = 51; index < 100; index++) {
+      acceptAll();
+      sendRound(FOLLOWERS, createAppend(index));
+    }
+    assertThat(sent).filteredOn(each -> each.request().equals(createAppend(99))).hasSize(2);
+  }
+
+  @Test
   void countsNoLearnerTowardsTheMajority() {
     sendRound(List.of(6, 4, 5), createAppend(2));
 

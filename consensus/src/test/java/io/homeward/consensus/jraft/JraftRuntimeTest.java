@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class JraftRuntimeTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  private final EventLoops loops = new EventLoops("network", 1);
+  private final EventLoops loops = new EventLoops("network", 2);
   private final Scheduler networkScheduler = loops.getScheduler(0);
   private final CompletableFuture<Integer> diskWrite = new CompletableFuture<>();
   private LogManager manager;
@@ -31,7 +31,9 @@ class JraftRuntimeTest {
   @BeforeEach
   void startManagerOnStalledDisk() {
     var runtime =
-        new JraftRuntime(Reflection.newProxy(RpcClient.class, (_, _, _) -> networkScheduler));
+        new JraftRuntime(
+            Reflection.newProxy(RpcClient.class, (_, _, _) -> networkScheduler),
+            new LogThread(loops.getScheduler(1), () -> true));
     LogStorage storage =
         Reflection.newProxy(
             LogStorage.class,

@@ -6,6 +6,7 @@ import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.common.WallClock;
 import io.homeward.consensus.ConsensusSettings;
+import io.homeward.consensus.jraft.LogThread;
 import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.Envelope;
@@ -35,7 +36,13 @@ import java.util.function.IntConsumer;
 /** Connects hosts in this process through real sockets, and can partition them. */
 final class LoopbackNetwork {
   /** A host with two event loops, of which the first carries its messages. */
-  record Node(int nodeId, EventLoops loops, EventLoops consensusLoop, RpcNode rpc, RaftHost host) {}
+  record Node(
+      int nodeId,
+      EventLoops loops,
+      EventLoops consensusLoop,
+      EventLoops logLoop,
+      RpcNode rpc,
+      RaftHost host) {}
 
   private static final CertificateAuthority AUTHORITY = CertificateAuthority.create();
 
@@ -63,12 +70,17 @@ final class LoopbackNetwork {
             meters);
     var consensusLoop = new EventLoops("consensus" + nodeId, 1);
     rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop.getScheduler(0));
+    var logLoop = new EventLoops("raft-log" + nodeId, 1);
+    rpc.setServingLoop(TrafficClass.LOG_ENTRIES, logLoop.getScheduler(0));
+    // Node 5 sends its entries as before feature version 5.
+    var logThread = new LogThread(logLoop.getScheduler(0), () -> nodeId != 5);
     InetSocketAddress address = rpc.start();
     peers.put(nodeId, new Peer(nodeId, "sin", address.getHostString(), address.getPort()));
     var client = new PartitionedClient(nodeId, rpc.getClient(consensusLoop.getScheduler(0)));
     var host =
-        new RaftHost("cluster", nodeId, directory, settings, client, rpc, meters, onFatalError);
-    return new Node(nodeId, loops, consensusLoop, rpc, host);
+        new RaftHost(
+            "cluster", nodeId, directory, settings, client, rpc, logThread, meters, onFatalError);
+    return new Node(nodeId, loops, consensusLoop, logLoop, rpc, host);
   }
 
   /** Returns the clock of every process of {@code nodeId}. */
@@ -83,6 +95,7 @@ final class LoopbackNetwork {
     node.host().close();
     node.loops().close();
     node.consensusLoop().close();
+    node.logLoop().close();
   }
 
   /** Cuts {@code nodeIds} off from all other nodes, in place of any earlier partition. */

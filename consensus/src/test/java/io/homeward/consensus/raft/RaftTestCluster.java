@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.StringValue;
 import io.homeward.common.Futures;
 import io.homeward.common.WallClock;
@@ -163,6 +164,14 @@ final class RaftTestCluster implements AutoCloseable {
         .values()
         .forEach(
             node -> node.process().loops().getSchedulers().forEach(loop -> loop.execute(task)));
+  }
+
+  /** Blocks the thread of the node's Raft messages for {@code duration}, and waits as long. */
+  void pauseMessages(int nodeId, Duration duration) {
+    CompletableFuture.runAsync(
+            () -> Uninterruptibles.sleepUninterruptibly(duration),
+            nodes.get(nodeId).process().consensusLoop().getScheduler(0))
+        .join();
   }
 
   Path getDirectory(int nodeId) {

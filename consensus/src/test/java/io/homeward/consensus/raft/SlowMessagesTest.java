@@ -45,17 +45,23 @@ class SlowMessagesTest {
   }
 
   @Test
-  void anIdleLeaderStaysWhileHeartbeatsTakeOverHalfTheElectionTimeout() {
-    for (int nodeId : FIVE_NODES) {
-      cluster
-          .callAsync(
-              nodeId,
-              group -> {
-                group.setMinElectionTimeout(Duration.ofSeconds(4));
-                return completedFuture(true);
-              })
-          .join();
+  void aLeaderStaysWhileItsStallsGrowBeyondTheElectionTimeout() throws InterruptedException {
+    setMinElectionTimeout(Duration.ofSeconds(2));
+    int leader = cluster.awaitVoters(FIVE_NODES);
+    Leadership expected = cluster.getStatus(leader).leadership();
+
+    for (int stallMillis : List.of(900, 900, 900, 2400)) {
+      cluster.pauseMessages(leader, Duration.ofMillis(stallMillis));
+      Thread.sleep(Duration.ofMillis(500));
     }
+
+    cluster.writeValues(1);
+    assertThat(cluster.getStatus(leader).leadership()).isEqualTo(expected);
+  }
+
+  @Test
+  void anIdleLeaderStaysWhileHeartbeatsTakeOverHalfTheElectionTimeout() {
+    setMinElectionTimeout(Duration.ofSeconds(4));
     int leader = cluster.awaitVoters(FIVE_NODES);
     Leadership expected = cluster.getStatus(leader).leadership();
 
@@ -67,5 +73,18 @@ class SlowMessagesTest {
             "the leader stepped down",
             () -> !cluster.getStatus(leader).leadership().equals(expected))
         .until(() -> cluster.listLeaders().equals(List.of(leader)));
+  }
+
+  private void setMinElectionTimeout(Duration timeout) {
+    for (int nodeId : FIVE_NODES) {
+      cluster
+          .callAsync(
+              nodeId,
+              group -> {
+                group.setMinElectionTimeout(timeout);
+                return completedFuture(true);
+              })
+          .join();
+    }
   }
 }

@@ -21,6 +21,9 @@ final class MovableScheduler implements Scheduler {
   /** Between two runs the loop finishes the requests that it has begun. */
   static final int MAX_TASKS_PER_RUN = 256;
 
+  /** Each task of a replay can take many milliseconds, and late timers count as a stall. */
+  private static final long MAX_RUN_NANOS = Duration.ofMillis(2).toNanos();
+
   /** Netty runs no timer and reads no socket for up to 1 s while its task queue refills. */
   private static final int MAX_CONSECUTIVE_RUN_COUNT = 8;
 
@@ -114,15 +117,20 @@ final class MovableScheduler implements Scheduler {
   }
 
   private void runTasks() {
-    int runCount = Math.min(taskCount.get(), MAX_TASKS_PER_RUN);
+    int maxRunCount = Math.min(taskCount.get(), MAX_TASKS_PER_RUN);
     long startNanos = getNanoTime();
-    for (int index = 0; index < runCount; index++) {
+    int runCount = 0;
+    long runNanos = 0;
+    for (; runCount < maxRunCount && runNanos < MAX_RUN_NANOS; runCount++) {
       runLogged(tasks.remove());
+      runNanos = getNanoTime() - startNanos;
     }
-    long totalNanos = busyNanos + getNanoTime() - startNanos;
+    long totalNanos = busyNanos + runNanos;
     busyNanos = totalNanos;
     boolean shouldYield =
-        runCount == MAX_TASKS_PER_RUN || ++consecutiveRunCount == MAX_CONSECUTIVE_RUN_COUNT;
+        runCount == MAX_TASKS_PER_RUN
+            || runNanos >= MAX_RUN_NANOS
+            || ++consecutiveRunCount == MAX_CONSECUTIVE_RUN_COUNT;
     if (shouldYield || taskCount.get() == runCount) {
       consecutiveRunCount = 0;
     }

@@ -9,6 +9,7 @@ import io.homeward.consensus.ConsensusSettings;
 import io.homeward.consensus.GroupOptions;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.jraft.LogThread;
 import io.homeward.consensus.raft.RaftHost;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.rpc.TrafficClass;
@@ -48,6 +49,7 @@ final class BenchmarkNode implements AutoCloseable {
   private final EventLoops loops = new EventLoops("shard", LOOP_COUNT + CLIENT_COUNT);
   private final EventLoops networkLoops = new EventLoops("loop", LOOP_COUNT);
   private final EventLoops consensusLoop = new EventLoops("consensus", 1);
+  private final EventLoops logLoop = new EventLoops("raft-log", 1);
   private final EventLoops indexLoop = new EventLoops("index", 1);
   private final Map<Integer, Replica> replicasByShardId = new ConcurrentHashMap<>();
   private final RpcNode rpc;
@@ -65,6 +67,7 @@ final class BenchmarkNode implements AutoCloseable {
     var health = new InMemoryClusterHealth();
     rpc = network.startNode(nodeId, "sin", networkLoops, meters);
     rpc.setServingLoop(TrafficClass.CONSENSUS, consensusLoop.getScheduler(0));
+    rpc.setServingLoop(TrafficClass.LOG_ENTRIES, logLoop.getScheduler(0));
     rpc.setDatagramServingLoop(indexLoop.getScheduler(0));
     host =
         new RaftHost(
@@ -74,6 +77,7 @@ final class BenchmarkNode implements AutoCloseable {
             ConsensusSettings.DEFAULTS,
             rpc.getClient(consensusLoop.getScheduler(0)),
             rpc,
+            new LogThread(logLoop.getScheduler(0), () -> true),
             meters,
             _ -> System.exit(1));
     var threads =
@@ -181,5 +185,6 @@ final class BenchmarkNode implements AutoCloseable {
     loops.close();
     networkLoops.close();
     consensusLoop.close();
+    logLoop.close();
   }
 }

@@ -2,6 +2,7 @@ package io.homeward.shard.leader.thread;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.homeward.common.EventLoops;
 import io.homeward.common.Scheduler;
 import java.time.Duration;
@@ -79,5 +80,27 @@ class MovableSchedulerTest {
 
     assertThat(runCountAtTimer.join()).isLessThan(MovableScheduler.MAX_TASKS_PER_RUN);
     assertThat(CompletableFuture.supplyAsync(runCount::get, scheduler).join()).isEqualTo(10_000);
+  }
+
+  @Test
+  void fewLongTasksStarveNoTimer() {
+    var runCount = new AtomicInteger();
+    var runCountAtTimer = new CompletableFuture<Integer>();
+    loops
+        .getScheduler(0)
+        .execute(
+            () -> {
+              scheduler.schedule(
+                  Duration.ofMillis(1), () -> runCountAtTimer.complete(runCount.get()));
+              for (int index = 0; index < 20; index++) {
+                scheduler.execute(
+                    () -> {
+                      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+                      runCount.incrementAndGet();
+                    });
+              }
+            });
+
+    assertThat(runCountAtTimer.join()).isLessThan(10);
   }
 }
