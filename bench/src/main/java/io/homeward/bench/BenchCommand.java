@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingDouble;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.homeward.bench.client.Balancer;
 import io.homeward.bench.history.HistoryFile;
 import io.homeward.bench.load.LoadGenerator;
 import io.homeward.bench.load.LoadPlan;
@@ -102,6 +103,13 @@ public final class BenchCommand implements Callable<Integer> {
   private int retryCount;
 
   @Option(
+      names = "--balancing",
+      defaultValue = "even",
+      description =
+          "How a request finds its gateway: even (at random), pool (an SDK's connections to a name with many addresses), or least-requests (a load balancer).")
+  private String balancing;
+
+  @Option(
       names = "--spike-rate",
       defaultValue = "0",
       description = "Uploads per second during the spike.")
@@ -154,12 +162,15 @@ public final class BenchCommand implements Callable<Integer> {
             readRegion == null ? otherRegion : readRegion,
             rate,
             sizes,
-            parseKeyPattern(),
+            parseChoice(
+                LoadPlan.KeyPattern.class, "--keys", keyPattern, "hot-prefix, zipf-prefix or zipf"),
             readFraction,
             listRate,
             getRate,
             stalledViewerCount,
             retryCount,
+            parseChoice(
+                Balancer.Policy.class, "--balancing", balancing, "even, pool or least-requests"),
             new LoadPlan.Spike(spikeRate, spikeStart, spikeDuration),
             loadOptions.warmUp,
             loadOptions.duration,
@@ -246,12 +257,13 @@ public final class BenchCommand implements Callable<Integer> {
     return 0;
   }
 
-  private LoadPlan.KeyPattern parseKeyPattern() {
+  private static <E extends Enum<E>> E parseChoice(
+      Class<E> type, String optionName, String text, String choices) {
     try {
-      return LoadPlan.KeyPattern.valueOf(keyPattern.toUpperCase(Locale.ROOT).replace('-', '_'));
+      return Enum.valueOf(type, text.toUpperCase(Locale.ROOT).replace('-', '_'));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
-          "--keys '" + keyPattern + "' is not hot-prefix, zipf-prefix or zipf", e);
+          "%s '%s' is not %s".formatted(optionName, text, choices), e);
     }
   }
 

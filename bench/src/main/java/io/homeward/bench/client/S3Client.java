@@ -45,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  * thread may call it. Its futures complete on the event loop and never fail.
  */
 public final class S3Client {
+  static final String CONNECT_FAILURE = "cannot connect";
+
   /** Leaves file descriptors to the JVM and the event loops. */
   private static final long MAX_CONNECTION_COUNT =
       ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
@@ -77,6 +79,10 @@ public final class S3Client {
   private final Duration timeout;
   private final RequestSigner signer;
   private final Map<URI, SequencedSet<Connection>> idleConnections = new HashMap<>();
+
+  /** The idle connections of all endpoints, with the most recently used last. */
+  private final SequencedSet<Connection> allIdleConnections = new LinkedHashSet<>();
+
   private final Set<Connection> connections = new HashSet<>();
   private final SequencedMap<URI, Queue<UnsentRequest>> unsentRequests = new LinkedHashMap<>();
   private @Nullable SslContext sslContext;
@@ -114,6 +120,14 @@ public final class S3Client {
           }
         });
     return exchange.result;
+  }
+
+  /** Returns the one of {@code endpoints} with the most recently used idle connection. */
+  Optional<URI> findLastIdleEndpoint(List<URI> endpoints) {
+    return allIdleConnections.reversed().stream()
+        .map(connection -> connection.endpoint)
+        .filter(endpoints::contains)
+        .findFirst();
   }
 
   /** Opens connections for unsent requests, within this thread's budget for that. */
@@ -205,7 +219,7 @@ public final class S3Client {
             scheduler.dispatch(
                 () -> {
                   connection.forget();
-                  exchange.finish(S3Response.NOT_SENT, "cannot connect");
+                  exchange.finish(S3Response.NOT_SENT, CONNECT_FAILURE);
                 });
             return;
           }
@@ -241,6 +255,7 @@ public final class S3Client {
     }
 
     void start(Exchange next, S3Request request) {
+      allIdleConnections.remove(this);
       exchange = next;
       progressNanos = System.nanoTime();
       next.start(channel, signer.createHead(request, endpoint.getRawAuthority()));
@@ -268,6 +283,7 @@ public final class S3Client {
           start(next.exchange(), next.request());
         } else {
           getIdleConnections(endpoint).add(this);
+          allIdleConnections.add(this);
         }
         current.complete();
       }
@@ -307,6 +323,7 @@ public final class S3Client {
       exchange = null;
       forget();
       getIdleConnections(endpoint).remove(this);
+      allIdleConnections.remove(this);
       channel.close();
       if (interrupted != null) {
         interrupted.finish(S3Response.NO_RESPONSE, cause);

@@ -1,6 +1,7 @@
 package io.homeward.bench.load;
 
 import io.homeward.bench.BenchTarget;
+import io.homeward.bench.client.Balancer;
 import io.homeward.bench.client.Content;
 import io.homeward.bench.client.ContentVerifier;
 import io.homeward.bench.client.S3Client;
@@ -38,7 +39,7 @@ public final class LoadGenerator {
   private final BenchTarget target;
   private final LoadPlan plan;
   private final EventLoopScheduler scheduler;
-  private final S3Client client;
+  private final Balancer balancer;
   private final LoadReport report;
   private final SplittableRandom random = new SplittableRandom();
   private final String generatorId = Long.toString(random.nextLong(1L << 40), 36);
@@ -63,7 +64,8 @@ public final class LoadGenerator {
     this.startNanos = startNanos;
     measureNanos = startNanos + plan.warmUp().toNanos();
     endNanos = measureNanos + plan.duration().toNanos();
-    client = new S3Client(target, scheduler, plan.timeout(), plan.threadCount());
+    var client = new S3Client(target, scheduler, plan.timeout(), plan.threadCount());
+    balancer = new Balancer(client, plan.balancing(), random);
     report =
         new LoadReport(
             plan.duration().toNanos() / 1e9,
@@ -197,8 +199,8 @@ public final class LoadGenerator {
               fromNanos + 5_000_000_000L,
               plan.stalledViewerCount() / 5.0,
               dueNanos ->
-                  client
-                      .send(selectEndpoint(plan.readRegion()), S3Request.createStalledGet(key))
+                  balancer
+                      .send(getEndpoints(plan.readRegion()), S3Request.createStalledGet(key))
                       .thenAccept(response -> recordEndedViewer(dueNanos, response)));
         });
     activityCount++;
@@ -303,8 +305,8 @@ public final class LoadGenerator {
 
   private void send(String region, S3Request request, Consumer<S3Response> onResponse) {
     activityCount++;
-    client
-        .send(selectEndpoint(region), request)
+    balancer
+        .send(getEndpoints(region), request)
         .thenAccept(onResponse)
         .whenComplete(
             (_, failure) -> {
@@ -315,9 +317,8 @@ public final class LoadGenerator {
             });
   }
 
-  private URI selectEndpoint(String region) {
-    List<URI> endpoints = target.getRegion(region).endpoints();
-    return endpoints.get(random.nextInt(endpoints.size()));
+  private List<URI> getEndpoints(String region) {
+    return target.getRegion(region).endpoints();
   }
 
   private void record(String operation, long dueNanos, S3Response response, long latencyNanos) {

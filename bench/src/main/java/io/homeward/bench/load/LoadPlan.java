@@ -2,6 +2,7 @@ package io.homeward.bench.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.homeward.bench.client.Balancer;
 import java.time.Duration;
 import java.util.stream.DoubleStream;
 
@@ -27,6 +28,7 @@ public record LoadPlan(
     double getRate,
     int stalledViewerCount,
     int retryCount,
+    Balancer.Policy balancing,
     Spike spike,
     Duration warmUp,
     Duration duration,
