@@ -2,6 +2,7 @@ package io.homeward.operations;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.common.EventLoops;
 import io.homeward.operations.api.AdminException;
@@ -33,6 +34,7 @@ import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** One node's admin API, readiness endpoints and metrics. Construct it once the roles run. */
@@ -68,11 +70,9 @@ public final class OperationsNode {
                 ? HttpReply.createText(HttpURLConnection.HTTP_GONE, "removed\n")
                 : HttpReply.createText(HttpReply.OK, "live\n"));
     router.addHealthCheck(
-        "/ready/uploads",
-        query -> describeReadiness(localState.isReadyForUploads(query.path("home").asText())));
+        "/ready/uploads", query -> checkReadiness(query, localState::isReadyForUploads));
     router.addHealthCheck(
-        "/ready/reads",
-        query -> describeReadiness(localState.isReadyForReads(query.path("home").asText())));
+        "/ready/reads", query -> checkReadiness(query, localState::isReadyForReads));
     router.addPage("/metrics", () -> scrapeMetrics(meters));
     router.addPage("/metrics/cluster", this::scrapeClusterMetrics);
     router.addMethod(AdminMethods.GET_STATUS, _ -> StatusCollector.collectStatus(context));
@@ -168,8 +168,10 @@ public final class OperationsNode {
     return new HttpReply(HttpReply.OK, METRICS_CONTENT_TYPE, meters.scrape().getBytes(UTF_8));
   }
 
-  private static HttpReply describeReadiness(boolean isReady) {
-    return isReady
+  private HttpReply checkReadiness(JsonNode query, Predicate<String> isReadyForHome) {
+    boolean isWithdrawn = context.cluster().getSlowness().getGatewayWithdrawal().isWithdrawn();
+    return isReadyForHome.test(query.path("home").asText())
+            && (!isWithdrawn || query.has("even_if_slow"))
         ? HttpReply.createText(HttpReply.OK, "ready\n")
         : HttpReply.createText(AdminException.UNAVAILABLE, "not ready\n");
   }

@@ -16,6 +16,7 @@ import io.homeward.s3.activity.UploadActivities;
 import io.homeward.s3.activity.UploadTracker;
 import io.homeward.s3.dispatch.RequestDispatcher;
 import io.homeward.s3.http.ConnectionGroup;
+import io.homeward.s3.http.ConnectionRotation;
 import io.homeward.s3.http.LoopBalancer;
 import io.homeward.s3.http.ReloadingTlsContext;
 import io.micrometer.core.instrument.Gauge;
@@ -44,10 +45,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +83,7 @@ public final class S3Server implements AutoCloseable {
   private final Optional<AccessLog> accessLog;
   private final Map<EventLoop, ConnectionGroup> groupsByLoop = new LinkedHashMap<>();
   private final LoopBalancer balancer;
+  private final ConnectionRotation rotation = new ConnectionRotation();
   private final List<UploadTracker> uploadTrackers = new ArrayList<>();
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
 
@@ -109,7 +113,10 @@ public final class S3Server implements AutoCloseable {
         .register(meters);
     var limits =
         new ConnectionGroup.Limits(
-            getMaxConnectionCount(settings), settings.idleTimeout(), settings.stallTimeout());
+            getMaxConnectionCount(settings),
+            settings.idleTimeout(),
+            settings.stallTimeout(),
+            rotation);
     long maxBufferedBytes =
         settings.maxBufferedBytes() > 0
             ? settings.maxBufferedBytes()
@@ -132,6 +139,11 @@ public final class S3Server implements AutoCloseable {
               dispatcher));
     }
     balancer = new LoopBalancer(List.copyOf(groupsByLoop.values()));
+  }
+
+  /** Closes connections after their responses while {@code findWithdrawnNanos} has a value. */
+  public void followWithdrawal(Supplier<OptionalLong> findWithdrawnNanos) {
+    rotation.followWithdrawal(findWithdrawnNanos);
   }
 
   /** Listens for HTTP, and returns the bound address. */

@@ -2,6 +2,7 @@ package io.homeward.server;
 
 import com.google.common.collect.Streams;
 import io.homeward.cluster.bucket.BucketClient;
+import io.homeward.cluster.health.GatewayWithdrawal;
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.DiskUsage;
@@ -163,6 +164,9 @@ final class NodeRoles {
 
     S3Settings settings = config.s3().withNodeHost(config.node().host());
     var s3 = new S3Server(settings, services.eventLoops(), gateways, services.meters());
+    GatewayWithdrawal withdrawal = services.cluster().getSlowness().getGatewayWithdrawal();
+    withdrawal.monitorUploads(sharedWriteLoad::pollNearbyDelayNanos);
+    s3.followWithdrawal(withdrawal::findWithdrawnNanos);
     UploadActivityCollector.registerGateway(
         services.rpcServer(), relayLoop.scheduler(), s3::getUploadActivity);
     InetSocketAddress address = config.getListenAddress(config.network().s3Port());

@@ -27,7 +27,7 @@ public final class NodeProbe {
 
   /** A gateway is ready when it would accept an upload, and any other node when it listens. */
   public static Stage getStage(Path directory, ClusterFile.Node node) throws IOException {
-    int statusCode = fetchStatusCode(directory, node, "/ready/uploads?home=*");
+    int statusCode = fetchStatusCode(directory, node, "/ready/uploads?home=*&even_if_slow");
     if (statusCode == NO_ANSWER) {
       return Stage.UNREACHABLE;
     }

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +50,7 @@ public final class SlownessDetector {
   private final Map<NodeResource, MonitoredResource> resources = new ConcurrentSkipListMap<>();
   private final MonitoredResource process =
       new MonitoredResource(NodeResource.NODE_RESOURCE_PROCESS);
+  private final GatewayWithdrawal gatewayWithdrawal;
   private volatile Cancellable timer = () -> {};
   private volatile boolean isStopped;
   private volatile List<ResourceDelay> delays = List.of();
@@ -64,6 +67,11 @@ public final class SlownessDetector {
     this.health = health;
     this.scheduler = scheduler;
     resources.put(NodeResource.NODE_RESOURCE_PROCESS, process);
+    gatewayWithdrawal = new GatewayWithdrawal(nodeId, region, view, health, scheduler);
+  }
+
+  public GatewayWithdrawal getGatewayWithdrawal() {
+    return gatewayWithdrawal;
   }
 
   /** {@code listener} runs on the scheduler when {@link #isSlowLeaderNow} becomes true. */
@@ -91,13 +99,16 @@ public final class SlownessDetector {
 
   /** Call it after {@link #addDisk}. */
   public void registerGauges(MeterRegistry meters) {
-    resources.forEach(
-        (kind, resource) ->
-            Gauge.builder("homeward.node.slow", () -> resource.isSlow ? 1 : 0)
-                .description(
-                    "1 if the resource is much slower than those of the region's other nodes")
-                .tag("resource", getName(kind))
-                .register(meters));
+    resources.forEach((kind, resource) -> registerGauge(meters, kind, () -> resource.isSlow));
+    registerGauge(meters, NodeResource.NODE_RESOURCE_GATEWAY, gatewayWithdrawal::isWithdrawn);
+  }
+
+  private static void registerGauge(
+      MeterRegistry meters, NodeResource kind, BooleanSupplier isSlow) {
+    Gauge.builder("homeward.node.slow", () -> isSlow.getAsBoolean() ? 1 : 0)
+        .description("1 if the resource is much slower than those of the region's other nodes")
+        .tag("resource", getName(kind))
+        .register(meters);
   }
 
   /** Returns the recent delay of each resource that has one. */
@@ -107,9 +118,11 @@ public final class SlownessDetector {
 
   /** Says for each slow resource what was measured. */
   public List<String> describeSlowResources() {
-    return resources.values().stream()
-        .filter(resource -> resource.isSlow)
-        .map(resource -> resource.description)
+    return Stream.concat(
+            resources.values().stream()
+                .filter(resource -> resource.isSlow)
+                .map(resource -> resource.description),
+            gatewayWithdrawal.describeWithdrawal().stream())
         .toList();
   }
 
@@ -120,7 +133,8 @@ public final class SlownessDetector {
   }
 
   private static boolean affectsLeaders(NodeResource kind) {
-    return kind != NodeResource.NODE_RESOURCE_STORAGE_DISK;
+    return kind == NodeResource.NODE_RESOURCE_PROCESS
+        || kind == NodeResource.NODE_RESOURCE_INDEX_DISK;
   }
 
   /** Returns whether a node with {@code nodeDelays} would slow down the groups that it leads. */
@@ -151,7 +165,8 @@ public final class SlownessDetector {
 
   private void endWindow(long nowNanos) {
     boolean wasSlowLeader = isSlowLeaderNow();
-    process.history.addWindow(windowLatenessNanos / windowTickCount, nowNanos);
+    long latenessNanos = windowLatenessNanos / windowTickCount;
+    process.history.addWindow(latenessNanos, nowNanos);
     for (MonitoredResource resource : resources.values()) {
       // A stall of the process also lengthens the syncs that it interrupts.
       resource.syncMeans.stream()
@@ -163,9 +178,11 @@ public final class SlownessDetector {
       resource.compareWithPeers(nowNanos);
     }
     delays =
-        resources.values().stream()
-            .filter(resource -> resource.isSlow || !resource.history.isEmpty())
-            .map(MonitoredResource::createReport)
+        Stream.concat(
+                resources.values().stream()
+                    .filter(resource -> resource.isSlow || !resource.history.isEmpty())
+                    .map(MonitoredResource::createReport),
+                gatewayWithdrawal.endWindow(latenessNanos, nowNanos).stream())
             .toList();
     if (!wasSlowLeader && isSlowLeaderNow()) {
       slowLeaderListener.run();

@@ -70,6 +70,10 @@ final class AdaptiveConcurrencyLimit {
     return Double.isFinite(limit);
   }
 
+  int getInFlightCount() {
+    return inFlightCount;
+  }
+
   /** The limit's fraction is a probability, which matters when hundreds of flows share a loop. */
   boolean allowsRequest() {
     return inFlightCount + 1 <= limit
@@ -120,6 +124,11 @@ final class AdaptiveConcurrencyLimit {
     }
     limit = Math.max(limit, target.minLimit());
     peakInFlightCount = inFlightCount;
+  }
+
+  /** Doubles the limit in about the time that the feedback takes. */
+  void increaseQuickly(double elapsedSeconds) {
+    limit *= 1 + elapsedSeconds / CORRECTION_SECONDS;
   }
 
   private void correctLimit(

@@ -22,7 +22,14 @@ import java.util.random.RandomGenerator;
  * cannot start soon. See journal/decisions/overload.md.
  */
 final class Flow {
-  // The delay that the limit aims for. A longer one makes batches larger and outlasts jitter, so it
+  /**
+   * The longest target, including the {@link ToleratedDelay}. If load is the cause of a delay, the
+   * delay follows the target up to here, and the flow then sheds.
+   */
+  private static final double MAX_TOLERATED_SECONDS = 1;
+
+  // The queueing delay that the limit aims for. A longer one makes batches larger and outlasts
+  // jitter, so it
   // applies while nothing is refused. The shorter one applies once half is refused.
   private static final double MAX_TARGET_SECONDS = 0.3;
   private static final double MIN_TARGET_SECONDS = 0.07;
@@ -58,6 +65,18 @@ final class Flow {
    * returns to queueing unless it is refused this share.
    */
   private static final double MIN_YIELDING_REFUSED_SHARE = 0.4;
+
+  /**
+   * What a flow that yields may add to the standing delay instead, while it falls behind. It
+   * thereby finds out, before it sheds, whether that delay comes from elsewhere.
+   */
+  private static final double CATCH_UP_MARGIN_SECONDS = 0.1;
+
+  /** A longer delay in the index is a real queue, which a quick increase would make overshoot. */
+  private static final long MAX_CATCH_UP_INDEX_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** The open requests of a fixed pool of connections vary by less than this factor. */
+  private static final double MIN_GROWTH_FACTOR = 1.1;
 
   /** The requests of cost 1 that a flow may start in one pass, which take about 4 ms. */
   private static final int PASS_QUOTA = 32;
@@ -111,11 +130,16 @@ final class Flow {
   private final DecayingSum arrivals = new DecayingSum(Duration.ofSeconds(1));
   private final DecayingSum admissions = new DecayingSum(Duration.ofSeconds(1));
   private final DecayingSum usualAdmissions = new DecayingSum(Duration.ofSeconds(10));
+  private final DecayingSum completions = new DecayingSum(Duration.ofSeconds(1));
+  private final ToleratedDelay toleratedDelay = new ToleratedDelay();
+  private final DecayingMaximum catchUpTargetSeconds = new DecayingMaximum(Duration.ofSeconds(12));
+  private final SlidingMinimum minOpenCount = new SlidingMinimum();
   private final RefusalStormDetector stormDetector = new RefusalStormDetector();
   private final DelayMeter usualDelay = new DelayMeter(Duration.ofMinutes(1));
   private final SlidingMinimum standingDelay = new SlidingMinimum();
   private final Deque<WaitingRequest> waitingRequests = new ArrayDeque<>();
   private LoopLoad load = LoopLoad.IDLE;
+  private int unpolledArrivalCount;
   private int passStartCount;
   private int passRefusalCount;
   private long sheddingEndNanos;
@@ -163,10 +187,29 @@ final class Flow {
     return getCost() * admissions.getRate(nowNanos);
   }
 
+  double getCompletedCostRate(long nowNanos) {
+    return getCost() * completions.getRate(nowNanos);
+  }
+
   /** Returns 0 for a flow that yields, whose refusals say nothing about the other flows. */
   double getRefusedCostRate(long nowNanos) {
     double refusedRate = arrivals.getRate(nowNanos) - admissions.getRate(nowNanos);
     return isShedding(nowNanos) && !isYielding ? getCost() * Math.max(0, refusedRate) : 0;
+  }
+
+  /** Returns the number of requests since the last call. */
+  int pollArrivalCount() {
+    int count = unpolledArrivalCount;
+    unpolledArrivalCount = 0;
+    return count;
+  }
+
+  /** Returns how long a request waits to start. A refused one waits in its client. */
+  long estimateWaitNanos(long nowNanos) {
+    if (isShedding(nowNanos)) {
+      return SHEDDING_NANOS;
+    }
+    return hasWaitingRequests() ? getLongestWaitNanos(nowNanos) : 0;
   }
 
   boolean hasWaitingRequests() {
@@ -182,7 +225,7 @@ final class Flow {
   }
 
   CompletableFuture<RequestPermit> admitRequest(long nowNanos) {
-    arrivals.add(1, nowNanos);
+    recordArrival(nowNanos);
     if (!hasWaitingRequests() && canStart()) {
       return CompletableFuture.completedFuture(issuePermit(nowNanos));
     }
@@ -199,9 +242,14 @@ final class Flow {
     if (!refusesToQueue(nowNanos) || (!hasWaitingRequests() && canStart())) {
       return false;
     }
-    arrivals.add(1, nowNanos);
+    recordArrival(nowNanos);
     var _ = refuseArrival(nowNanos);
     return true;
+  }
+
+  private void recordArrival(long nowNanos) {
+    arrivals.add(1, nowNanos);
+    unpolledArrivalCount++;
   }
 
   private boolean refusesToQueue(long nowNanos) {
@@ -226,10 +274,12 @@ final class Flow {
     return refusal;
   }
 
-  /** Adapts the flow to the {@code delayNanos} on its path. */
-  void update(long delayNanos, LoopLoad newLoad, double elapsedSeconds, long nowNanos) {
+  /** Adapts the flow to the {@code delayNanos} on its path, which include {@code nearbyNanos}. */
+  void update(
+      long delayNanos, long nearbyNanos, LoopLoad newLoad, double elapsedSeconds, long nowNanos) {
     load = newLoad;
     delaySeconds = delayNanos / 1e9;
+    toleratedDelay.recordNearbyDelay(nearbyNanos / 1e9, nowNanos);
     hasDelaySample = true;
     boolean hasExcess = isShedding(nowNanos) || waitingRequests.size() > getPassQuota();
     isYielding &= load.writes().isActive();
@@ -243,6 +293,16 @@ final class Flow {
     double limitingSeconds =
         isYielding ? Math.max(delaySeconds, load.writes().getDelaySeconds()) : delaySeconds;
     standingDelay.record(limitingSeconds, nowNanos, STANDING_DELAY_NANOS);
+    minOpenCount.record(getOpenCount(), nowNanos, STANDING_DELAY_NANOS);
+    if (isYielding && isFallingBehind(nowNanos)) {
+      catchUpTargetSeconds.record(standingDelay.getMinimum() + CATCH_UP_MARGIN_SECONDS, nowNanos);
+      if (limitingSeconds < MAX_TARGET_SECONDS
+          && delayNanos - nearbyNanos < MAX_CATCH_UP_INDEX_DELAY_NANOS) {
+        limit.increaseQuickly(elapsedSeconds);
+      }
+    } else if (!isYielding && hasExcess && load.isBelowCapacity()) {
+      toleratedDelay.confirmDelay(standingDelay.getMinimum(), nowNanos);
+    }
     boolean ignoresBriefDelays =
         isYielding && limit.isSet() && !isShedding(nowNanos) && admitsMostArrivals(nowNanos);
     limit.update(
@@ -278,6 +338,21 @@ final class Flow {
     sheddingEndNanos = nowNanos + (long) (factor * SHEDDING_NANOS);
   }
 
+  private int getOpenCount() {
+    return waitingRequests.size() + limit.getInFlightCount();
+  }
+
+  /**
+   * Returns whether the queue leads to refusals, which that of a fixed pool of connections does
+   * not.
+   */
+  private boolean isFallingBehind(long nowNanos) {
+    return !isShedding(nowNanos)
+        && hasWaitingRequests()
+        && getLongestWaitNanos(nowNanos) > STANDING_DELAY_NANOS
+        && getOpenCount() > MIN_GROWTH_FACTOR * minOpenCount.getMinimum();
+  }
+
   private boolean hasRefusalBacklog(long nowNanos) {
     return isShedding(nowNanos)
         && hasWaitingRequests()
@@ -299,14 +374,30 @@ final class Flow {
       share = QUEUE_SHARE * getShareFactor() / getCost();
       minLimit = 2 * share;
     }
-    return new AdaptiveConcurrencyLimit.Target(getTargetSeconds(), share, minLimit, !isYielding);
+    return new AdaptiveConcurrencyLimit.Target(
+        getTargetSeconds(nowNanos), share, minLimit, !isYielding);
   }
 
-  private double getTargetSeconds() {
+  private double getTargetSeconds(long nowNanos) {
     if (isYielding) {
-      return Math.min(
-          MAX_TARGET_SECONDS, load.writes().usualDelaySeconds() + YIELDING_MARGIN_SECONDS);
+      return getYieldingTargetSeconds(nowNanos);
     }
+    double toleratedSeconds =
+        load.refusedShare() == 0 && !isShedding(nowNanos)
+            ? toleratedDelay.getRecentSeconds(nowNanos)
+            : toleratedDelay.getConfirmedSeconds(nowNanos);
+    return Math.min(MAX_TOLERATED_SECONDS, getQueueTargetSeconds() + toleratedSeconds);
+  }
+
+  private double getYieldingTargetSeconds(long nowNanos) {
+    double targetSeconds = load.writes().usualDelaySeconds() + YIELDING_MARGIN_SECONDS;
+    if (!isShedding(nowNanos)) {
+      targetSeconds = Math.max(targetSeconds, catchUpTargetSeconds.getValue(nowNanos));
+    }
+    return Math.min(MAX_TARGET_SECONDS, targetSeconds);
+  }
+
+  private double getQueueTargetSeconds() {
     if (stormDetector.isLoopSaturated()) {
       // The refusals themselves cause the delay, and a lower limit would only add to them.
       return MAX_TARGET_SECONDS;
@@ -411,7 +502,9 @@ final class Flow {
     admissions.add(1, nowNanos);
     usualAdmissions.add(1, nowNanos);
     return () -> {
-      limit.recordCompletion(nowNanos, scheduler.getNanoTime());
+      long endNanos = scheduler.getNanoTime();
+      limit.recordCompletion(nowNanos, endNanos);
+      completions.add(1, endNanos);
       serveQueue();
     };
   }

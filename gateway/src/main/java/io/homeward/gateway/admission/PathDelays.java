@@ -29,10 +29,14 @@ public record PathDelays(IndexClient index, UploadService uploads)
   }
 
   @Override
+  public long getNearbyNanos(String homeRegion) {
+    return uploads.getAppendDelayNanos(homeRegion);
+  }
+
+  @Override
   public long getNanos(String homeRegion, RequestKind kind) {
     long writeNanos =
-        uploads.getAppendDelayNanos(homeRegion)
-            + index.getQueueDelayNanos(homeRegion, IndexQueue.WRITES);
+        getNearbyNanos(homeRegion) + index.getQueueDelayNanos(homeRegion, IndexQueue.WRITES);
     return switch (kind) {
       case WRITE -> writeNanos;
       case BULK_WRITE ->

@@ -47,6 +47,11 @@ public final class RequestAdmission {
   public interface PathDelay {
     long getNanos(String homeRegion, RequestKind kind);
 
+    /** Returns the part of {@link #getNanos} that this gateway times itself, with its pauses. */
+    default long getNearbyNanos(String homeRegion) {
+      return 0;
+    }
+
     default boolean isSilent(String homeRegion) {
       return false;
     }
@@ -66,6 +71,7 @@ public final class RequestAdmission {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final PathDelay pathDelay;
+  private final SharedWriteLoad sharedWriteLoad;
   private final SharedWriteLoad.Member nodeWriteLoad;
   private final LoopDelayProbe loopDelay;
   private final Map<RequestKind, Counter> refusalCounters = new EnumMap<>(RequestKind.class);
@@ -73,6 +79,7 @@ public final class RequestAdmission {
   private final ShardFlows shardFlows;
   private final DecayingSum burstCost = new DecayingSum(Duration.ofSeconds(1));
   private final DecayingSum sustainedCost = new DecayingSum(Duration.ofSeconds(10));
+  private final DecayingMaximum peakThroughput = LoopLoad.createPeakThroughput();
   private long updatedNanos;
   private boolean isTimerRunning;
   private boolean isShedding;
@@ -83,6 +90,7 @@ public final class RequestAdmission {
       MeterRegistry meters,
       PathDelay pathDelay,
       SharedWriteLoad sharedWriteLoad) {
+    this.sharedWriteLoad = sharedWriteLoad;
     nodeWriteLoad = sharedWriteLoad.addMember();
     this.scheduler = scheduler;
     this.random = random;
@@ -193,7 +201,11 @@ public final class RequestAdmission {
             .reduce(WriteLoad.NONE, WriteLoad::add);
     LoopLoad load =
         LoopLoad.measure(
-            flows.values(), isBusy, nodeWriteLoad.exchangeLoad(writes, nowNanos), nowNanos);
+            flows.values(),
+            isBusy,
+            nodeWriteLoad.exchangeLoad(writes, nowNanos),
+            peakThroughput,
+            nowNanos);
     // An admitted request may end at once, and its connection may then start the next one.
     for (FlowKey key : List.copyOf(flows.keySet())) {
       Flow flow = flows.get(key);
@@ -203,7 +215,12 @@ public final class RequestAdmission {
           // A request that started now would be refused too late (P3).
           flow.shedOverdueRequests(nowNanos);
         }
-        flow.update(delayNanos, load, elapsedSeconds, scheduler.getNanoTime());
+        long nearbyNanos = loopDelayNanos + pathDelay.getNearbyNanos(key.homeRegion());
+        if (key.kind() == RequestKind.WRITE) {
+          sharedWriteLoad.recordNearbyDelay(
+              flow.pollArrivalCount(), (nearbyNanos + flow.estimateWaitNanos(nowNanos)) / 1e9);
+        }
+        flow.update(delayNanos, nearbyNanos, load, elapsedSeconds, scheduler.getNanoTime());
       }
     }
     shardFlows.updateLimits(isBusy, elapsedSeconds, scheduler.getNanoTime());

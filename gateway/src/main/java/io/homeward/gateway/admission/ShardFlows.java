@@ -28,6 +28,7 @@ final class ShardFlows {
   private final RequestAdmission.PathDelay pathDelay;
   private final Function<RequestKind, Flow> createFlow;
   private final Map<FlowKey, ShardFlow> flows = new LinkedHashMap<>();
+  private final DecayingMaximum peakThroughput = LoopLoad.createPeakThroughput();
 
   ShardFlows(RequestAdmission.PathDelay pathDelay, Function<RequestKind, Flow> createFlow) {
     this.pathDelay = pathDelay;
@@ -70,6 +71,7 @@ final class ShardFlows {
             flows.values().stream().map(ShardFlow::flow).toList(),
             isBusy,
             WriteLoad.NONE,
+            peakThroughput,
             nowNanos);
     // An admitted request may end at once, and its connection may then start the next one.
     for (ShardFlow each : List.copyOf(flows.values())) {
@@ -78,7 +80,13 @@ final class ShardFlows {
         each.flow().shedOverdueRequests(nowNanos);
       }
       if (nowNanos - each.createdNanos() >= MIN_LIMITED_AGE_NANOS) {
-        each.flow().update(pathDelay.getShardNanos(shardId), load, elapsedSeconds, nowNanos);
+        each.flow()
+            .update(
+                pathDelay.getShardNanos(shardId),
+                /* nearbyNanos= */ 0,
+                load,
+                elapsedSeconds,
+                nowNanos);
       }
     }
   }

@@ -2,6 +2,7 @@ package io.homeward.gateway.admission;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
@@ -11,7 +12,30 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class SharedWriteLoad {
   private static final long MAX_REPORT_AGE_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** The mean delay of fewer uploads is mostly chance. */
+  private static final int MIN_POLLED_UPLOAD_COUNT = 10;
+
   private final List<Member> members = new CopyOnWriteArrayList<>();
+  private double uploadCount;
+  private double totalDelaySeconds;
+
+  /**
+   * Returns the mean wait for admission and nearby nodes since the last call, given enough uploads.
+   */
+  public synchronized OptionalLong pollNearbyDelayNanos() {
+    OptionalLong meanNanos =
+        uploadCount < MIN_POLLED_UPLOAD_COUNT
+            ? OptionalLong.empty()
+            : OptionalLong.of((long) (1e9 * totalDelaySeconds / uploadCount));
+    uploadCount = 0;
+    totalDelaySeconds = 0;
+    return meanNanos;
+  }
+
+  synchronized void recordNearbyDelay(double count, double delaySeconds) {
+    uploadCount += count;
+    totalDelaySeconds += count * delaySeconds;
+  }
 
   Member addMember() {
     var member = new Member();

@@ -38,7 +38,11 @@ public final class ConnectionGroup {
   private static final long GATHERED_READ_BYTES = 256 << 10;
 
   /** See {@code S3Settings}. The connection count applies to all groups together. */
-  public record Limits(int maxConnectionCount, Duration idleTimeout, Duration stallTimeout) {}
+  public record Limits(
+      int maxConnectionCount,
+      Duration idleTimeout,
+      Duration stallTimeout,
+      ConnectionRotation rotation) {}
 
   private final EventLoopScheduler scheduler;
   private final Limits limits;

@@ -283,7 +283,10 @@ final class Exchange implements RequestBody {
       return;
     }
     isKeepAlive &=
-        !group.isDraining() && !isContinueExpected && (isRequestEnded || isBodyShort(request));
+        !group.isDraining()
+            && !connection.isExpired()
+            && !isContinueExpected
+            && (isRequestEnded || isBodyShort(request));
     waitedSeconds = 0;
     connection.recordResponse(response.content().readableBytes() + response.remainingLength());
     sender =

@@ -58,6 +58,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final BodyWatermarkHandler watermark;
   private final int slot;
   private final boolean isOverLimit;
+  private final long acceptedNanos = System.nanoTime();
   private final Queue<HttpObject> queue = new ArrayDeque<>(4);
   private volatile ConnectionGroup group;
   private @Nullable Exchange exchange;
@@ -129,6 +130,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         || !group.getHandler().isShedding()
         || isOverLimit
         || group.isDraining()
+        || isExpired()
         || !Exchange.survivesEarlyResponse(request)) {
       return false;
     }
@@ -196,6 +198,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (++idleSeconds > timeoutSeconds) {
       close();
     }
+  }
+
+  /** Returns whether the client should reconnect, and has sent no further request yet. */
+  boolean isExpired() {
+    return group.getLimits().rotation().isExpired(acceptedNanos)
+        && queue.stream().noneMatch(HttpRequest.class::isInstance);
   }
 
   /** Records that the running exchange sends a body of {@code length}. */
