@@ -16,9 +16,10 @@ import java.util.Optional;
  *     node, 2 ms saves about 3% of its CPU. It is off because that adds 1 ms to the median upload;
  *     turn it on where the device's operations are limited. See
  *     journal/decisions/nearby-latency.md.
- * @param journalBytesPerSecond the rate of small appends from which a fast disk gets them without
- *     the journal. 0 halves their disk bytes at any rate, but doubles their syncs, which costs a
- *     tenth more CPU. Use it to spare an SSD. See journal/decisions/one-write-per-byte.md.
+ * @param journalBytesPerSecond the rate of small appends from which a fast disk gets those of 128
+ *     KiB without the journal. It is twice as high for half that length. 0 halves their disk bytes
+ *     at any rate, but doubles their syncs, which costs a tenth more CPU. Use it to spare an SSD.
+ *     See journal/decisions/one-write-per-byte.md.
  * @param scrubBytesPerSecond the most that the scrubber reads
  * @param scrubPause the least time between two passes of the scrubber
  * @param cacheRetention how long another region's bytes may stay in the read cache

@@ -7,8 +7,8 @@ import java.time.Duration;
 /**
  * Decides which appends of uploads use the journal. It shares one sync among all replicas and needs
  * no sync of metadata, but writes every byte twice. So a device that has proved fast gets long
- * appends directly, and all appends at a rate where bytes cost more than syncs. If that device
- * slows down later, it is busy, and second writes would add to its load. See
+ * appends directly, and shorter ones at a rate where their bytes cost more than a sync. If it slows
+ * down later, it is busy, and second writes would add to its load. See
  * journal/decisions/one-write-per-byte.md.
  */
 final class JournalPolicy {
@@ -53,8 +53,10 @@ final class JournalPolicy {
       return false;
     }
     smallAppendBytes.add(byteCount, nowNanos);
+    // The journal saves one sync of a growing file at any length, for byteCount more bytes.
+    double relativeCost = (double) byteCount / MAX_SHORT_APPEND_BYTES;
     return !hasFastDataDisk()
-        || (isShort && smallAppendBytes.getRate(nowNanos) < maxBytesPerSecond);
+        || (isShort && smallAppendBytes.getRate(nowNanos) * relativeCost < maxBytesPerSecond);
   }
 
   void recordJournalWrite(int byteCount, long durationNanos) {

@@ -40,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StorageNodeTest {
   private static final int NODE = 11;
   private static final int SMALL_SIZE = 20_000;
+  private static final int BATCH_SIZE = 120_000;
   private static final int LARGE_SIZE = 1_000_000;
 
   private final SimulatedStorageCluster cluster =
@@ -113,9 +114,24 @@ class StorageNodeTest {
     assertThat(appendAndCheckFile(fastCluster, SMALL_SIZE)).isFalse();
     assertThat(appendAndCheckFile(fastCluster, LARGE_SIZE)).isTrue();
     assertThat(appendAndCheckFile(fastCluster, LARGE_SIZE)).isTrue();
-    assertThat(appendAndCheckFile(fastCluster, SMALL_SIZE)).isTrue();
+    assertThat(appendAndCheckFile(fastCluster, BATCH_SIZE)).isTrue();
     fastCluster.scheduler.runFor(Duration.ofSeconds(3));
+    assertThat(appendAndCheckFile(fastCluster, BATCH_SIZE)).isFalse();
+  }
+
+  @Test
+  void journalsShorterAppendsUpToAHigherRate() {
+    var fastCluster =
+        new SimulatedStorageCluster(1, StorageSettings.DEFAULTS.withJournalBytesPerSecond(1 << 20));
+    fastCluster.startDirectWrites(NODE);
+
+    appendAndCheckFile(fastCluster, LARGE_SIZE);
+    appendAndCheckFile(fastCluster, LARGE_SIZE);
     assertThat(appendAndCheckFile(fastCluster, SMALL_SIZE)).isFalse();
+    for (int index = 0; index < 8; index++) {
+      appendAndCheckFile(fastCluster, LARGE_SIZE);
+    }
+    assertThat(appendAndCheckFile(fastCluster, SMALL_SIZE)).isTrue();
   }
 
   @Test
