@@ -17,6 +17,11 @@ public interface ClusterHealth {
     return getHealth(nodeId).liveness() == NodeHealth.Liveness.DOWN;
   }
 
+  /** Returns false only if no node's health reports a full index. It visits no node. */
+  default boolean mayHaveFullIndex() {
+    return true;
+  }
+
   /** Returns whether reports from {@code region} arrive. This node's region is reachable. */
   boolean isRegionReachable(String region);
 

@@ -1,6 +1,5 @@
 package io.homeward.cluster.view;
 
-import io.homeward.protocol.cluster.Node;
 import java.util.List;
 
 /** Decides from the nodes' heartbeats whether a home region's index may grow. */
@@ -12,14 +11,9 @@ public final class IndexSpace {
 
   /** Returns whether more rows would endanger the quorum that deleting rows needs. */
   public static boolean isFull(ClusterSnapshot snapshot, ClusterHealth health, String homeRegion) {
-    return hasFullNode(snapshot.getNodes(homeRegion), health)
+    return health.mayHaveFullIndex()
         && snapshot.getShards(homeRegion).stream()
             .anyMatch(shard -> isFull(shard.getPlacement().getVoterNodeIdsList(), health));
-  }
-
-  /** Spares each upload the visit of every shard. */
-  private static boolean hasFullNode(List<Node> nodes, ClusterHealth health) {
-    return nodes.stream().anyMatch(node -> health.getHealth(node.getId()).disk().isIndexFull());
   }
 
   private static boolean isFull(List<Integer> voterNodeIds, ClusterHealth health) {

@@ -42,6 +42,7 @@ public final class HealthTable implements ClusterHealth {
   private final Map<String, RegionReport> reports = new ConcurrentHashMap<>();
   private final Set<String> reachableRegions = ConcurrentHashMap.newKeySet();
   private final Set<String> silentRegions = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> fullIndexNodeIds = ConcurrentHashMap.newKeySet();
   private final Map<String, Duration> outageDurations = new ConcurrentHashMap<>();
   private final Listeners<Integer> listeners = new Listeners<>();
 
@@ -53,6 +54,11 @@ public final class HealthTable implements ClusterHealth {
   public NodeHealth getHealth(int nodeId) {
     Entry entry = entries.get(nodeId);
     return entry == null ? NodeHealth.UNKNOWN : entry.health();
+  }
+
+  @Override
+  public boolean mayHaveFullIndex() {
+    return !fullIndexNodeIds.isEmpty();
   }
 
   /** Returns the consensus groups that a live node led at its last heartbeat. */
@@ -206,6 +212,11 @@ public final class HealthTable implements ClusterHealth {
                 node.getIsIndexFull(),
                 node.getIsStorageFailed(),
                 List.of()));
+    if (node.getIsIndexFull()) {
+      fullIndexNodeIds.add(node.getNodeId());
+    } else {
+      fullIndexNodeIds.remove(node.getNodeId());
+    }
     entries.put(
         node.getNodeId(),
         new Entry(
