@@ -32,6 +32,7 @@ print_waits() {
     }
     { value = sign * $NF }
     /^homeward_consensus_elections_won_total/ { election_count += value }
+    /^homeward_consensus_leadership_transfers_total/ { transfer_count += value }
     /^homeward_.*_wait_seconds_/ {
       stage = substr($1, 10, index($1, "_wait_seconds_") - 10)
       if ($1 ~ /_count$/) counts[stage] += value
@@ -50,6 +51,6 @@ print_waits() {
           printf "%-25s %9d %7.1f %8s %8s\n", stage, counts[stage], 1000 * sums[stage] / counts[stage],
             find_percentile(stage, 0.5), find_percentile(stage, 0.99) | "sort"
       close("sort")
-      print election_count + 0, "elections"
+      print election_count + 0, "elections" (transfer_count ? " (" transfer_count " planned transfers)" : "")
     }' sign=-1 "$1" sign=1 "$2"
 }

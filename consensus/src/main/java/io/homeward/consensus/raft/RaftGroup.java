@@ -67,6 +67,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
   private final GroupFinder finder;
   private final Counter commandCounter;
   private final Counter electionCounter;
+  private final Counter transferCounter;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final AtomicLong uncachedReadCount = new AtomicLong();
   private final DecayingSum recentCommands = new DecayingSum(Duration.ofMinutes(1));
@@ -97,16 +98,16 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
         new GroupFinder(
             host.nodeId(), this, new GroupPeers(groupId, host.runtime().getRpcClient(), scheduler));
     commandCounter =
-        Counter.builder("homeward.consensus.commands")
-            .description("Commands proposed to the replica")
-            .tag("group", "" + groupId)
-            .register(host.meters());
+        registerCounter("homeward.consensus.commands", "Commands proposed to the replica");
     sampledCommandCount = commandCounter.count();
     electionCounter =
-        Counter.builder("homeward.consensus.elections.won")
-            .description("Times that the replica became the leader")
-            .tag("group", "" + groupId)
-            .register(host.meters());
+        registerCounter("homeward.consensus.elections.won", "Times that the replica became the leader, also by a transfer");
+    transferCounter =
+        registerCounter("homeward.consensus.leadership.transfers", "Times that the replica began to hand over its leadership");
+  }
+
+  private Counter registerCounter(String name, String description) {
+    return Counter.builder(name).description(description).tag("group", "" + options.groupId()).register(host.meters());
   }
 
   private ReplicaLifecycle<C, R> getLifecycle() {
@@ -331,7 +332,7 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
                 .findFirst()
                 .map(
                     voter ->
-                        Futures.completeOn(scheduler, leader.getNode().transferLeadership(voter)))
+                        Futures.completeOn(scheduler, leader.getNode().transferLeadership(voter)).thenRun(transferCounter::increment))
                 .orElseGet(
                     () ->
                         failedFuture(
