@@ -135,6 +135,16 @@ class DownloadOverloadTest {
   }
 
   @Test
+  void refusesNothingOfABurstOnALinkThatStartsSlowly() {
+    linkIdleAtNanos += Duration.ofSeconds(5).toNanos();
+
+    List<CompletableFuture<?>> burst = startAtInterval(50, Duration.ofMillis(90));
+    fixture.scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(countSuccesses(burst)).isEqualTo(50);
+  }
+
+  @Test
   void refusesThePartOfABurstThatWouldTimeOut() {
     List<CompletableFuture<?>> burst = startAtInterval(RANGE_COUNT, Duration.ofMillis(50));
     fixture.scheduler.runFor(Duration.ofMinutes(1));

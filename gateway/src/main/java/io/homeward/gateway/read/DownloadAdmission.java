@@ -13,6 +13,8 @@ import io.homeward.objectapi.RequestDeadline;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.storage.ExtentReader;
+import io.homeward.common.Futures;
+import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +29,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class DownloadAdmission {
   private static final long INLINE_SUSPENSION_NANOS = Duration.ofSeconds(5).toNanos();
+
+  // An idle link takes seconds to reach its rate, and the predicted wait is far too long until then.
+  // So a download that may wait is refused only if the prediction stays too long.
+  private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_RECHECK_COUNT = 10;
 
   /** One request's reads. */
   final class Download {
@@ -70,13 +77,10 @@ final class DownloadAdmission {
                     .setOffset(firstFragment.getOffset() + skippedBytes)
                     .setLength(firstFragment.getLength() - skippedBytes)
                     .build();
-            return reader
-                .isLinkBacklogged(
-                    remainder,
-                    extent,
-                    flowId,
-                    opened.getOtherRequestCount(),
-                    selectToleratedWait(opened, firstFragment))
+            Duration toleratedWait = selectToleratedWait(opened, firstFragment);
+            return checkBacklog(
+                    () -> reader.isLinkBacklogged(remainder, extent, flowId, opened.getOtherRequestCount(), toleratedWait),
+                    toleratedWait.isZero() ? 0 : MAX_RECHECK_COUNT)
                 .thenAccept(
                     isBacklogged -> {
                       if (isBacklogged) {
@@ -92,6 +96,18 @@ final class DownloadAdmission {
         }
       }
       return CompletableFuture.completedFuture(null);
+    }
+
+    private CompletableFuture<Boolean> checkBacklog(
+        Supplier<CompletableFuture<Boolean>> check, int recheckCount) {
+      return check
+          .get()
+          .thenCompose(
+              isBacklogged ->
+                  isBacklogged && recheckCount > 0 && deadline.isClientConnected()
+                      ? Futures.sleep(context.getScheduler(), RECHECK_INTERVAL)
+                          .thenCompose(_ -> checkBacklog(check, recheckCount - 1))
+                      : CompletableFuture.completedFuture(isBacklogged));
     }
 
     /** Runs {@code onDisconnect} if the client leaves during {@code firstRead}. */
