@@ -245,34 +245,36 @@ public final class Gateway implements ObjectStore {
   @Override
   public CompletableFuture<Bucket> createBucket(
       String name, String homeRegion, BucketChangeCaller caller) {
-    return adoptMapChange(
-        getBucketClient(caller)
-            .createBucket(name, homeRegion)
-            .exceptionallyCompose(
-                failure ->
-                    CompletableFuture.failedFuture(
-                        Futures.unwrap(failure) instanceof ClusterException e
-                                && e.getReason() == ClusterException.Reason.INVALID_ARGUMENT
-                            ? new ObjectStoreException(
-                                Reason.INVALID_HOME_REGION, String.valueOf(e.getMessage()))
-                            : failure)));
+    return changeBucket(
+        caller,
+        client ->
+            client
+                .createBucket(name, homeRegion)
+                .exceptionallyCompose(
+                    failure ->
+                        CompletableFuture.failedFuture(
+                            Futures.unwrap(failure) instanceof ClusterException e
+                                    && e.getReason() == ClusterException.Reason.INVALID_ARGUMENT
+                                ? new ObjectStoreException(
+                                    Reason.INVALID_HOME_REGION, String.valueOf(e.getMessage()))
+                                : failure)));
   }
 
   @Override
   public CompletableFuture<Void> deleteBucket(Bucket bucket, BucketChangeCaller caller) {
-    return adoptMapChange(getBucketClient(caller).deleteBucket(bucket.getName()));
+    return changeBucket(caller, client -> client.deleteBucket(bucket.getName()));
   }
 
   @Override
   public CompletableFuture<Void> setBucketCors(
       Bucket bucket, String corsXml, BucketChangeCaller caller) {
-    return adoptMapChange(getBucketClient(caller).setCors(bucket.getName(), corsXml));
+    return changeBucket(caller, client -> client.setCors(bucket.getName(), corsXml));
   }
 
   @Override
   public CompletableFuture<Void> setBucketPolicy(
       Bucket bucket, String policyJson, BucketChangeCaller caller) {
-    return adoptMapChange(getBucketClient(caller).setPolicy(bucket.getName(), policyJson));
+    return changeBucket(caller, client -> client.setPolicy(bucket.getName(), policyJson));
   }
 
   @Override
@@ -304,7 +306,7 @@ public final class Gateway implements ObjectStore {
   @Override
   public CompletableFuture<Void> changeBucketSettings(
       Bucket bucket, Consumer<BucketSettings.Builder> change, BucketChangeCaller caller) {
-    return adoptMapChange(getBucketClient(caller).changeSettings(bucket.getName(), change));
+    return changeBucket(caller, client -> client.changeSettings(bucket.getName(), change));
   }
 
   @Override
@@ -482,10 +484,14 @@ public final class Gateway implements ObjectStore {
         LifecycleRules.getDayMillis(context.clusterView().getSnapshot()));
   }
 
-  private BucketClient getBucketClient(BucketChangeCaller caller) {
-    return buckets
-        .withPrecondition(_ -> caller.deadline().checkClientConnected())
-        .withPrecondition(AccessKeys.requireValidKey(caller.accessKeyId(), context.getScheduler()));
+  private <T> CompletableFuture<T> changeBucket(
+      BucketChangeCaller caller, Function<BucketClient, CompletableFuture<T>> change) {
+    return adoptMapChange(
+        buckets
+            .withPrecondition(_ -> caller.deadline().checkClientConnected())
+            .withPrecondition(
+                AccessKeys.requireValidKey(caller.accessKeyId(), context.getScheduler()))
+            .runWithin(caller.deadline().startTimedWait(), change));
   }
 
   private void runMaintenance() {

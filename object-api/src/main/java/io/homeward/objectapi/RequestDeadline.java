@@ -71,6 +71,11 @@ public final class RequestDeadline {
     return startWaitAt(scheduler.getNanoTime());
   }
 
+  /** Like {@link #startWait}, but returns the time that is left. */
+  public Duration startTimedWait() {
+    return Duration.ofNanos(Math.max(0, startWait() - scheduler.getNanoTime()));
+  }
+
   /** Like {@link #startWait}, for something that has been unavailable since before the request. */
   public long startWaitAtLastByte() {
     return startWaitAt(lastByteNanos);
@@ -136,7 +141,7 @@ public final class RequestDeadline {
     CompletableFuture<T> result = read.copy();
     Cancellable timer =
         scheduler.schedule(
-            Duration.ofNanos(Math.max(0, startWait() - scheduler.getNanoTime())),
+            startTimedWait(),
             () ->
                 result.completeExceptionally(
                     new ObjectStoreException(

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.homeward.common.Futures;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.protocol.object.Tag;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -80,6 +82,23 @@ class CopyRaceTest {
     runBeforeCommits(Integer.MAX_VALUE, () -> putObject("old"));
 
     createSelfCopy().send().assertError(503, "SlowDown");
+  }
+
+  @Test
+  void startsNoAttemptBeyondTheRequestsDeadline() {
+    var attemptCount = new AtomicInteger();
+    server.store.beforeCopyCommit =
+        access -> {
+          attemptCount.incrementAndGet();
+          putObject("old");
+          access.deadline().startWait();
+          return Futures.sleep(server.loops.getScheduler(0), Duration.ofSeconds(2))
+              .thenRun(access.deadline()::endWait);
+        };
+
+    createSelfCopy().send().assertError(503, "SlowDown");
+
+    assertThat(attemptCount).hasValueLessThanOrEqualTo(2);
   }
 
   @Test

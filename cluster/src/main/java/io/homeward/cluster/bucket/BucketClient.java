@@ -4,8 +4,10 @@ import io.homeward.cluster.ClusterException;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.ClusterMapOrBuilder;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Changes the buckets in the cluster map. After a success, this node's {@link ClusterView} has the
@@ -19,6 +21,13 @@ public interface BucketClient {
    * that version, so it cannot follow a change that began after the precondition stopped holding.
    */
   BucketClient withPrecondition(Consumer<ClusterMapOrBuilder> precondition);
+
+  /**
+   * Runs {@code request} with a client whose calls fail with {@code UNAVAILABLE} after {@code
+   * timeout}, or 3.8 s after their last proposal if that is later. No proposal applies afterwards.
+   */
+  <T> CompletableFuture<T> runWithin(
+      Duration timeout, Function<BucketClient, CompletableFuture<T>> request);
 
   /**
    * Creates a bucket. An empty {@code homeRegion} selects the map's default. It raises the minimum

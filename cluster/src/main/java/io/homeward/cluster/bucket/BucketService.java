@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -67,8 +68,17 @@ public final class BucketService implements BucketClient {
 
   @Override
   public BucketClient withPrecondition(Consumer<ClusterMapOrBuilder> precondition) {
-    return new BucketService(
-        view, updater.withPrecondition(precondition), deleter, enforcer, scheduler, random);
+    return withUpdater(updater.withPrecondition(precondition));
+  }
+
+  @Override
+  public <T> CompletableFuture<T> runWithin(
+      Duration timeout, Function<BucketClient, CompletableFuture<T>> request) {
+    return updater.runWithin(timeout, limited -> request.apply(withUpdater(limited)));
+  }
+
+  private BucketService withUpdater(MapUpdater newUpdater) {
+    return new BucketService(view, newUpdater, deleter, enforcer, scheduler, random);
   }
 
   @Override

@@ -1,13 +1,16 @@
 package io.homeward.cluster.map;
 
 import io.homeward.cluster.ClusterException;
+import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.ClusterMapOrBuilder;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes the map by read, modify and compare-and-set. A proposal that is delayed cannot be ordered
@@ -17,13 +20,21 @@ import java.util.random.RandomGenerator;
  */
 public final class MapUpdater {
   private final MapChangeQueue queue;
+  private final Scheduler scheduler;
   private final Consumer<ClusterMapOrBuilder> precondition;
+  private final @Nullable ChangeDeadline deadline;
 
   public MapUpdater(MapGroupClient groupClient, Scheduler scheduler, RandomGenerator random) {
-    this(new MapChangeQueue(groupClient, scheduler, random), _ -> {});
+    this(new MapChangeQueue(groupClient, scheduler, random), scheduler, _ -> {}, null);
   }
 
-  private MapUpdater(MapChangeQueue queue, Consumer<ClusterMapOrBuilder> precondition) {
+  private MapUpdater(
+      MapChangeQueue queue,
+      Scheduler scheduler,
+      Consumer<ClusterMapOrBuilder> precondition,
+      @Nullable ChangeDeadline deadline) {
+    this.scheduler = scheduler;
+    this.deadline = deadline;
     this.queue = queue;
     this.precondition = precondition;
   }
@@ -33,7 +44,19 @@ public final class MapUpdater {
    * change, which includes the earlier changes of the same proposal. An exception fails the change.
    */
   public MapUpdater withPrecondition(Consumer<ClusterMapOrBuilder> addedPrecondition) {
-    return new MapUpdater(queue, precondition.andThen(addedPrecondition));
+    return new MapUpdater(queue, scheduler, precondition.andThen(addedPrecondition), deadline);
+  }
+
+  /** Runs {@code request} with an updater whose changes share a {@link ChangeDeadline}. */
+  public <T> CompletableFuture<T> runWithin(
+      Duration timeout, Function<MapUpdater, CompletableFuture<T>> request) {
+    return Futures.startOn(
+        scheduler,
+        () -> {
+          var newDeadline = new ChangeDeadline(scheduler, timeout);
+          return newDeadline.limitRequest(
+              request.apply(new MapUpdater(queue, scheduler, precondition, newDeadline)));
+        });
   }
 
   /**
@@ -42,7 +65,7 @@ public final class MapUpdater {
    * change by throwing a {@link ClusterException}.
    */
   public <T> CompletableFuture<T> updateMap(Function<ClusterMap.Builder, T> function) {
-    return queue.queueChange(addPrecondition(function), /* needsRefresh= */ true);
+    return queueChange(function, /* needsRefresh= */ true);
   }
 
   /**
@@ -51,7 +74,15 @@ public final class MapUpdater {
    */
   public <T> CompletableFuture<T> updateMapOptimistically(
       Function<ClusterMap.Builder, T> function) {
-    return queue.queueChange(addPrecondition(function), /* needsRefresh= */ false);
+    return queueChange(function, /* needsRefresh= */ false);
+  }
+
+  private <T> CompletableFuture<T> queueChange(
+      Function<ClusterMap.Builder, T> function, boolean needsRefresh) {
+    return deadline == null
+        ? queue.queueChange(addPrecondition(function), needsRefresh)
+        : deadline.trackChange(
+            addPrecondition(function), tracked -> queue.queueChange(tracked, needsRefresh));
   }
 
   private <T> Function<ClusterMap.Builder, T> addPrecondition(

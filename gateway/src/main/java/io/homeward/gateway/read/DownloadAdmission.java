@@ -2,6 +2,7 @@ package io.homeward.gateway.read;
 
 import io.homeward.common.Cancellable;
 import io.homeward.common.Deadlines;
+import io.homeward.common.Futures;
 import io.homeward.common.load.FlowId;
 import io.homeward.common.load.LinkQueue;
 import io.homeward.gateway.common.Failures;
@@ -13,13 +14,12 @@ import io.homeward.objectapi.RequestDeadline;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.storage.ExtentReader;
-import io.homeward.common.Futures;
-import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class DownloadAdmission {
   private static final long INLINE_SUSPENSION_NANOS = Duration.ofSeconds(5).toNanos();
 
-  // An idle link takes seconds to reach its rate, and the predicted wait is far too long until then.
+  // An idle link takes seconds to reach its rate, and the predicted wait is far too long until
+  // then.
   // So a download that may wait is refused only if the prediction stays too long.
   private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_RECHECK_COUNT = 10;
@@ -79,7 +80,13 @@ final class DownloadAdmission {
                     .build();
             Duration toleratedWait = selectToleratedWait(opened, firstFragment);
             return checkBacklog(
-                    () -> reader.isLinkBacklogged(remainder, extent, flowId, opened.getOtherRequestCount(), toleratedWait),
+                    () ->
+                        reader.isLinkBacklogged(
+                            remainder,
+                            extent,
+                            flowId,
+                            opened.getOtherRequestCount(),
+                            toleratedWait),
                     toleratedWait.isZero() ? 0 : MAX_RECHECK_COUNT)
                 .thenAccept(
                     isBacklogged -> {

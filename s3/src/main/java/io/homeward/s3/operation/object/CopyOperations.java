@@ -33,6 +33,7 @@ import io.homeward.s3.wire.UriEncoding;
 import io.homeward.s3.wire.VersionHeaders;
 import io.homeward.s3.wire.XmlWriter;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class CopyOperations {
   private static final String VERSION_QUERY = "?versionId=";
   private static final int MAX_SELF_COPY_ATTEMPT_COUNT = 3;
+
+  /** The attempts share the request's deadline, and one needs two round trips to home. */
+  private static final Duration MIN_SELF_COPY_ATTEMPT_TIME = Duration.ofSeconds(1);
 
   private record Source(String bucketName, String key, String versionName) {}
 
@@ -133,12 +137,13 @@ public final class CopyOperations {
               if (!isConflict) {
                 return CompletableFuture.failedFuture(failure);
               }
-              if (attemptNumber == MAX_SELF_COPY_ATTEMPT_COUNT) {
+              if (attemptNumber == MAX_SELF_COPY_ATTEMPT_COUNT
+                  || context.deadline().startTimedWait().compareTo(MIN_SELF_COPY_ATTEMPT_TIME)
+                      < 0) {
                 throw S3Error.SLOW_DOWN.createException(
                     "The object changed during each of %d attempts to copy it onto itself",
                     attemptNumber);
               }
-              context.deadline().restart();
               return copyOntoSource(
                   context, access, source, newMetadata, condition, attemptNumber + 1);
             });

@@ -1,0 +1,87 @@
+package io.homeward.cluster.map;
+
+import io.homeward.cluster.ClusterException;
+import io.homeward.common.Cancellable;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.ClusterMap;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+
+/**
+ * Limits the time of one request that takes several steps, some of which change the map. The
+ * request fails at its deadline, unless the map's leader has just answered it. It then has no
+ * proposal that could still apply, and makes no further one (I3). Use it on the scheduler of the
+ * updater.
+ */
+final class ChangeDeadline {
+  private final Scheduler scheduler;
+  private final CompletableFuture<Void> expiry = new CompletableFuture<>();
+  private long deadlineNanos;
+  private int proposalCount;
+  private boolean isExpired;
+  private Cancellable timer;
+
+  ChangeDeadline(Scheduler scheduler, Duration timeout) {
+    this.scheduler = scheduler;
+    deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
+    timer = scheduler.schedule(timeout, this::checkDeadline);
+  }
+
+  /** Returns the outcome of {@code request}, or a failure once it has expired. */
+  <T> CompletableFuture<T> limitRequest(CompletableFuture<T> request) {
+    CompletableFuture<T> result = Futures.completeOn(scheduler, request).copy();
+    expiry.thenRun(() -> result.completeExceptionally(createFailure()));
+    return result.whenComplete((_, _) -> timer.cancel());
+  }
+
+  /** Passes {@code function} to {@code queueChange}, and tracks the proposals that include it. */
+  <T> CompletableFuture<T> trackChange(
+      Function<ClusterMap.Builder, T> function,
+      Function<Function<ClusterMap.Builder, T>, CompletableFuture<T>> queueChange) {
+    var isProposed = new AtomicBoolean();
+    CompletableFuture<T> change =
+        queueChange.apply(
+            map -> {
+              if (isExpired) {
+                throw createFailure();
+              }
+              proposalCount += isProposed.getAndSet(true) ? 0 : 1;
+              long expiryNanos = scheduler.getNanoTime() + MapGroupClient.REQUEST_TIMEOUT.toNanos();
+              deadlineNanos += Math.max(0, expiryNanos - deadlineNanos);
+              return function.apply(map);
+            });
+    change.whenComplete(
+        (_, _) ->
+            scheduler.execute(
+                () -> {
+                  proposalCount -= isProposed.get() ? 1 : 0;
+                  failIfSettled();
+                }));
+    return change;
+  }
+
+  private void checkDeadline() {
+    long remainingNanos = deadlineNanos - scheduler.getNanoTime();
+    if (remainingNanos > 0) {
+      timer = scheduler.schedule(Duration.ofNanos(remainingNanos), this::checkDeadline);
+    } else {
+      isExpired = true;
+      failIfSettled();
+    }
+  }
+
+  private void failIfSettled() {
+    if (isExpired && proposalCount == 0) {
+      expiry.complete(null);
+    }
+  }
+
+  private static ClusterException createFailure() {
+    return new ClusterException(
+        ClusterException.Reason.UNAVAILABLE,
+        "The home region did not answer in time, and the change may have taken effect; repeat the request");
+  }
+}
