@@ -1,17 +1,25 @@
-# Listings below capacity get SlowDown on hosts with jitter
+# Listings below capacity got SlowDown on hosts with jitter
 
-Found by an independent tester, a model that wrote none of the code. Open. One gateway takes 200 uploads/s, then also 60 listings/s, and is paused for 300 ms every 2 s. On a loaded machine 42% of the listings got `SlowDown` in one run, and none in another. 0.2.0 refused 28%.
+Found by an independent tester, a model that wrote none of the code.
 
-**Cause.** Reads and listings that surge beside uploads yield to them: `Flow` then aims for the uploads' usual delay plus 7 ms. Where the delay exceeds that by itself, the limit falls to its minimum, and the refusals keep the flow yielding.
+**Symptom.** One gateway takes 200 uploads/s, then also 60 listings/s, and is paused for 300 ms every 2 s. On a loaded machine about 60% of the listings got `SlowDown`, and in one run 15% of the uploads.
 
-**Tried, in virtual time.**
+**Cause.** Reads and listings that surge beside uploads yield to them: `Flow` then aims for the uploads' usual delay plus 7 ms. Where the delay exceeded that by itself, the limit fell to its minimum, and the refusals kept the flow yielding.
+The uploads were refused because [every delay counted as a queue](../decisions/delays-without-load.md).
+
+**Fix.** A yielding flow whose queue is half a second old and still grows tries a higher limit before it sheds. Its target becomes the standing delay plus 100 ms, and its limit grows quickly while the index reports no queue.
+A fixed pool of connections does not grow, and keeps yielding.
+
+**Tried.**
 
 | Change | Result |
 |---|---|
-| None | 2,043 of about 2,400 listings are refused |
-| Jitter raises a yielding flow's target too | 2,124 |
-| A flow stops yielding once it admits half of its arrivals | 2,043, and `stopsRefusingNewListingsBesideUploadsAfterStall` fails |
+| Jitter raises a yielding flow's target too; or it stops yielding once it admits half of its arrivals | Model: no gain |
+| Only a delay that has stood for 500 ms lowers its limit | The model passed, but its delay never stood above the usual one. The real case still failed. |
+| The higher target alone | Real: 236 of 2,400 refused. Model with a changing level of delay: 11 of 80 seeds failed, since a limit of two grows too slowly. |
+| Also the quick increase, whatever the index reports | Model: 2,284 uploads refused at the onset of a storm of reads |
+| **The quick increase only while the index's delay is below 50 ms** | Model: none of 80 seeds fails. Real: none of 2,400 listings and 10,000 uploads refused, in one run. |
 
-A fix must find out whether the delay falls when the flow yields, without exposing uploads to a real storm.
+**Cost.** Until a storm of reads sheds, which takes 1 to 2 s, it may add up to 300 ms to the uploads' delay.
 
-**Test.** `RequestAdmissionTest.refusesNoNewListingsBesideUploadsOnHostWithJitter`, expected to fail.
+**Test.** `DelayedGatewayTest.refusesNoNewListingsBesideUploadsWhileItPauses`.
