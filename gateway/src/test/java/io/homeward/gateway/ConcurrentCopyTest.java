@@ -6,13 +6,14 @@ import io.homeward.common.Futures;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ReadIntent;
+import io.homeward.protocol.gateway.RelayAppendRequest;
 import io.homeward.protocol.object.ChecksumAlgorithm;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.protocol.storage.ReadRequest;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,7 +49,6 @@ class ConcurrentCopyTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "hedges of concurrent copies")
   void hedgesAtMostATenthOfTheChunksOfConcurrentCopies() {
     double initialHedgeCount = getHedgeCount();
 
@@ -58,6 +58,27 @@ class ConcurrentCopyTest {
     assertThat(getHedgeCount() - initialHedgeCount)
         .as("hedges of concurrent copies")
         .isLessThanOrEqualTo(CHUNK_COUNT / 10.0);
+  }
+
+  @Test
+  void leavesNoChunkOnRelayThatOnlyThisGatewayCannotReach() {
+    fixture.network.setExtraDelay(_ -> Duration.ZERO);
+    var relayIds = new ArrayList<Integer>();
+    fixture.network.setDropFilter(
+        message -> {
+          if (relayIds.isEmpty() && message.body() instanceof RelayAppendRequest) {
+            relayIds.add(message.targetNodeId());
+          }
+          return message.sourceNodeId() == GatewayFixture.GATEWAY_NODE_ID
+              && relayIds.contains(message.targetNodeId());
+        });
+
+    CompletableFuture<ObjectInfo> copy = startCopy(0);
+
+    fixture.scheduler.runFor(Duration.ofSeconds(12));
+    assertThat(relayIds).hasSize(1);
+    assertThat(copy).isCompleted();
+    assertThat(fixture.getObject("copy0")).isEqualTo(fixture.getObject("key"));
   }
 
   private double getHedgeCount() {

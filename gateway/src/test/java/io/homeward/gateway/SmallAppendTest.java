@@ -45,6 +45,7 @@ class SmallAppendTest {
             defaults.softWatermark(),
             defaults.maxAdmissionDelay(),
             defaults.nearbyCoding(),
+            defaults.smallCodingBytesPerSecond(),
             defaults.firstBytesCacheBytes());
     fixture = new GatewayFixture(settings, 1);
 

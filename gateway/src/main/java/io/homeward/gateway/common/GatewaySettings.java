@@ -19,8 +19,12 @@ import java.time.Duration;
  *     direct memory limit
  * @param softWatermark the fill ratio of a region's disks above which uploads are slowed
  * @param maxAdmissionDelay the longest delay of a slowed upload; a longer one gives SlowDown
- * @param nearbyCoding whether uploads above 1 MiB are written with a 4+2 Reed-Solomon code instead
- *     of three copies, in regions that have at least eight live storage nodes
+ * @param nearbyCoding whether uploads above 1 MiB, and smaller ones at a high rate, are written
+ *     with a 4+2 Reed-Solomon code instead of three copies, in regions that have at least eight
+ *     live storage nodes
+ * @param smallCodingBytesPerSecond the rate of small uploads to one event loop from which their
+ *     batches are coded too. At lower rates a batch is too short to pay for the code's messages.
+ *     See journal/decisions/nearby-traffic.md.
  * @param firstBytesCacheBytes the memory for the first bytes of objects that were read from another
  *     region, per node; at most a sixteenth of the heap
  */
@@ -34,6 +38,7 @@ public record GatewaySettings(
     double softWatermark,
     Duration maxAdmissionDelay,
     boolean nearbyCoding,
+    long smallCodingBytesPerSecond,
     long firstBytesCacheBytes) {
   /** The fill ratio of a region's disks at which new large uploads are refused. */
   public static final double NEW_UPLOAD_WATERMARK = 0.9;
@@ -49,6 +54,7 @@ public record GatewaySettings(
           0.7,
           Duration.ofSeconds(3),
           /* nearbyCoding= */ true,
+          /* smallCodingBytesPerSecond= */ 12L << 20,
           128L << 20);
 
   public GatewaySettings {
@@ -72,6 +78,10 @@ public record GatewaySettings(
   }
 
   public GatewaySettings withNearbyCoding(boolean isEnabled) {
+    return withNearbyCoding(isEnabled, smallCodingBytesPerSecond);
+  }
+
+  public GatewaySettings withNearbyCoding(boolean isEnabled, long smallBytesPerSecond) {
     return new GatewaySettings(
         maxExtentBytes,
         maxExtentAge,
@@ -82,6 +92,7 @@ public record GatewaySettings(
         softWatermark,
         maxAdmissionDelay,
         isEnabled,
+        smallBytesPerSecond,
         firstBytesCacheBytes);
   }
 }

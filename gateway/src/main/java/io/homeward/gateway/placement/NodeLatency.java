@@ -22,8 +22,12 @@ public final class NodeLatency {
   /** Bounds the time for which one pause keeps a node unused. */
   private static final long MAX_SAMPLE_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** Lets the least latency follow a lasting change of the path. */
+  private static final long MIN_RISE_PER_SAMPLE_NANOS = 1000;
+
   private final Deque<Long> pendingSendNanos = new ArrayDeque<>();
   private long meanNanos;
+  private long minNanos = MAX_SAMPLE_NANOS;
   private long updatedNanos;
 
   NodeLatency(long nowNanos) {
@@ -39,13 +43,24 @@ public final class NodeLatency {
     pendingSendNanos.add(nowNanos);
   }
 
-  /** Records the response to, or the failure of, the append that was sent at {@code sentNanos}. */
-  public void recordCompletion(long sentNanos, long nowNanos) {
+  /**
+   * Records the response to, or the failure of, the append that was sent at {@code sentNanos}.
+   *
+   * @param sharedDelayNanos what appends to all nodes currently wait. Counting it would make the
+   *     nodes that are in use look slower than those that were avoided for being slow.
+   */
+  public void recordCompletion(long sentNanos, long sharedDelayNanos, long nowNanos) {
     pendingSendNanos.remove(sentNanos);
+    minNanos = Math.min(minNanos + MIN_RISE_PER_SAMPLE_NANOS, nowNanos - sentNanos);
     long previousNanos = getMeanNanos(nowNanos);
-    long sampleNanos = Math.min(nowNanos - sentNanos, MAX_SAMPLE_NANOS);
+    long sampleNanos = Math.clamp(nowNanos - sentNanos - sharedDelayNanos, 0, MAX_SAMPLE_NANOS);
     meanNanos = previousNanos + (sampleNanos - previousNanos) / SMOOTHING_SAMPLE_COUNT;
     updatedNanos = nowNanos;
+  }
+
+  /** Returns the latency without any queue. */
+  public long getMinNanos() {
+    return minNanos;
   }
 
   public long getMeanNanos(long nowNanos) {

@@ -21,7 +21,8 @@ public final class NodeSelection {
   /**
    * Returns {@code count} of {@code candidates}. In order of importance: failure domains are used
    * evenly; {@code avoidedIds} are left out; so are slow nodes; the gateway's own node is included,
-   * which saves one transfer; the others are drawn in proportion to their free space.
+   * which saves one transfer; the others are drawn in proportion to their free space. The own node
+   * comes last, so that under a code it holds parity, which neither copies home nor clients read.
    */
   public static List<Integer> selectNodeIds(
       List<NodeStatus> candidates,
@@ -59,6 +60,9 @@ public final class NodeSelection {
       remaining.remove(best);
       usedDomains.add(best.node().getFailureDomain());
       selectedIds.add(best.node().getId());
+    }
+    if (selectedIds.remove(Integer.valueOf(localNodeId))) {
+      selectedIds.add(localNodeId);
     }
     return selectedIds;
   }

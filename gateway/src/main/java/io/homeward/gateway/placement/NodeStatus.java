@@ -2,6 +2,7 @@ package io.homeward.gateway.placement;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.DiskUsage;
+import io.homeward.gateway.common.GatewayContext;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.storage.AppendResponse;
 import io.homeward.protocol.storage.AppendStatus;
@@ -65,6 +66,12 @@ public final class NodeStatus {
     return latency;
   }
 
+  /** Finds out whether the node is reachable. A few seconds of silence end {@link #isLive}. */
+  public void probeIfDue(GatewayContext context, long nowNanos) {
+    reachability.markSuspect();
+    reachability.probeIfDue(context, nowNanos);
+  }
+
   NodeReachability getReachability() {
     return reachability;
   }
@@ -86,6 +93,11 @@ public final class NodeStatus {
       }
     }
     return true;
+  }
+
+  /** Returns how many failure domains {@code nodes} are in. */
+  public static int countFailureDomains(List<NodeStatus> nodes) {
+    return (int) nodes.stream().map(NodeStatus::getFailureDomain).distinct().count();
   }
 
   /** Returns whether the node is live, has not just failed, and is below {@code maxFillRatio}. */

@@ -17,8 +17,8 @@ import java.util.TreeMap;
  * evenly spaced windows of it.
  */
 public final class PeerSelection {
-  /** The nearby code's width, and two nodes for hedges. */
-  static final int MIN_PEER_COUNT = 8;
+  /** The nearby code's width, and enough others for extents without any of the slow third. */
+  static final int MIN_PEER_COUNT = 14;
 
   /** In a region with few gateways, each node is in the windows of this many. */
   private static final int MIN_GATEWAYS_PER_NODE = 2;

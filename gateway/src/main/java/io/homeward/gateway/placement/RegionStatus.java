@@ -30,6 +30,7 @@ public final class RegionStatus {
   private boolean isActive;
   private long capacityBytes;
   private double fillRatio;
+  private int failureDomainCount;
 
   RegionStatus(GatewayContext context, String name) {
     this.context = context;
@@ -62,6 +63,11 @@ public final class RegionStatus {
   /** Returns the live storage nodes, without those that this gateway cannot call. */
   public List<NodeStatus> getStorageNodes() {
     return storageNodes;
+  }
+
+  /** Returns the number of domains of {@link #getStorageNodes}. */
+  public int getFailureDomainCount() {
+    return failureDomainCount;
   }
 
   /** Returns the live gateway nodes. */
@@ -119,6 +125,7 @@ public final class RegionStatus {
     if (isLocal()) {
       probeSuspectsIfNeeded(nowNanos);
     }
+    failureDomainCount = NodeStatus.countFailureDomains(storageNodes);
     computeFillRatio();
   }
 

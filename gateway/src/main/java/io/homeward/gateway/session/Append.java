@@ -18,6 +18,7 @@ final class Append {
   private final Listener listener;
   private final long offset;
   private long sentNanos;
+  private boolean isSent;
   private boolean isPending = true;
   private Runnable onDecided = () -> {};
 
@@ -41,13 +42,20 @@ final class Append {
     return offset;
   }
 
-  /** Returns when the append left its queue or, while it is there, when it entered. */
+  long getEndOffset() {
+    return offset + chunk.length;
+  }
+
+  /** Returns when the append's first byte left its queue or, until then, when it entered. */
   long getSentNanos() {
     return sentNanos;
   }
 
   void recordSend(long nowNanos) {
-    sentNanos = nowNanos;
+    if (!isSent) {
+      isSent = true;
+      sentNanos = nowNanos;
+    }
   }
 
   /** {@code callback} runs when the replicas have answered, also after {@link #abandon}. */

@@ -21,7 +21,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Adjacent appends of one extent, which each replica receives and answers as one. */
+/**
+ * Consecutive bytes of one extent, which each replica receives and answers as one, and the appends
+ * that end in them. An answer covers all earlier bytes too, so an append may start in an earlier
+ * batch.
+ */
 final class AppendBatch {
   /** Hedging deals with slow nodes, so this only has to outlast an overloaded machine. */
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -37,11 +41,14 @@ final class AppendBatch {
   private final List<ByteBuf> payloads = new ArrayList<>();
 
   private final List<NodeStatus> awaitedNodes = new ArrayList<>();
+  private final long offset;
   private int length;
   private boolean isLate;
   private boolean isDecided;
 
-  AppendBatch(GatewayContext context, OpenExtent extent, Consumer<AppendBatch> onDecided) {
+  AppendBatch(
+      GatewayContext context, OpenExtent extent, long offset, Consumer<AppendBatch> onDecided) {
+    this.offset = offset;
     this.context = context;
     this.extent = extent;
     this.onDecided = onDecided;
@@ -58,7 +65,36 @@ final class AppendBatch {
   }
 
   long getOffset() {
-    return appends.getFirst().getOffset();
+    return offset;
+  }
+
+  /** Returns whether the first append ends within the first {@code headLength} bytes. */
+  boolean completesAppendWithin(int headLength) {
+    return appends.getFirst().getEndOffset() <= offset + headLength;
+  }
+
+  /**
+   * Keeps the first {@code headLength} bytes, which are about to be sent, and returns a batch of
+   * the rest.
+   */
+  AppendBatch splitAt(int headLength, long nowNanos) {
+    var tail = new AppendBatch(context, extent, offset + headLength, onDecided);
+    tail.length = length - headLength;
+    while (length > headLength) {
+      ByteBuf last = payloads.getLast();
+      int movedLength = Math.min(last.readableBytes(), length - headLength);
+      if (movedLength == last.readableBytes()) {
+        tail.payloads.addFirst(payloads.removeLast());
+      } else {
+        int splitIndex = last.writerIndex() - movedLength;
+        tail.payloads.addFirst(last.retainedSlice(splitIndex, movedLength));
+        last.writerIndex(splitIndex);
+        appends.getLast().recordSend(nowNanos);
+      }
+      tail.appends.addFirst(appends.removeLast());
+      length -= movedLength;
+    }
+    return tail;
   }
 
   void send(long nowNanos) {
@@ -118,11 +154,24 @@ final class AppendBatch {
           .whenComplete(
               (response, _) -> {
                 stopAwaiting(node);
-                if (measuresLatency) {
-                  node.getLatency().recordCompletion(sentNanos, context.getNanoTime());
-                }
+                recordTiming(node, sentNanos, measuresLatency, response != null);
                 concludeIfDecided(recordOutcome(node, response));
               });
+    }
+  }
+
+  private void recordTiming(
+      NodeStatus node, long sentNanos, boolean measuresLatency, boolean isAnswered) {
+    long nowNanos = context.getNanoTime();
+    OutboundPath path = extent.getOutboundPath();
+    if (measuresLatency) {
+      node.getLatency().recordCompletion(sentNanos, path.getQueueDelayNanos(nowNanos), nowNanos);
+    }
+    if (isAnswered && node.getId() != context.nodeId()) {
+      path.recordAnswer(sentNanos, nowNanos);
+      if (measuresLatency) {
+        path.addDelaySample(nowNanos - sentNanos - node.getLatency().getMinNanos(), nowNanos);
+      }
     }
   }
 

@@ -6,6 +6,8 @@ import io.homeward.rpc.TrafficClass;
 public enum ChunkKind {
   /** A whole upload of at most 1 MiB. */
   SMALL(TrafficClass.SMALL_WRITE, 1),
+  /** Such uploads at a high rate, whose batches are stored under a Reed-Solomon code. */
+  SMALL_CODED(TrafficClass.SMALL_WRITE, 1),
   /** A chunk of a larger upload, stored as three copies. */
   LARGE(TrafficClass.WRITE, 0.96),
   /** A chunk of a larger upload, stored under a Reed-Solomon code. */
@@ -19,6 +21,14 @@ public enum ChunkKind {
   ChunkKind(TrafficClass trafficClass, double maxFillRatio) {
     this.trafficClass = trafficClass;
     this.maxFillRatio = maxFillRatio;
+  }
+
+  boolean isSmall() {
+    return this == SMALL || this == SMALL_CODED;
+  }
+
+  boolean isCoded() {
+    return this == CODED || this == SMALL_CODED;
   }
 
   TrafficClass getTrafficClass() {

@@ -3,8 +3,6 @@ package io.homeward.gateway.session;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Deadlines;
 import io.homeward.common.load.DelayMeter;
-import io.homeward.common.load.HedgeBudget;
-import io.homeward.common.load.LatencyEstimator;
 import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewayMetrics;
@@ -15,7 +13,6 @@ import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.shard.client.IndexClient;
 import java.time.Duration;
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,9 +29,6 @@ public final class ChunkWriter implements Append.Listener {
   private static final int MAX_CONCURRENT_APPENDS_PER_CHUNK = 3;
   private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
-  /** After this time a chunk gets its first hedge even if the budget is spent. */
-  private static final long MAX_UNHEDGED_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
-
   /**
    * How long a chunk waits for an extent or an append before an unreachable home region fails it.
    */
@@ -46,15 +40,6 @@ public final class ChunkWriter implements Append.Listener {
   /** How long a chunk waits for a registration before it takes the overflow extent. */
   private static final long OVERFLOW_DELAY_NANOS = Duration.ofSeconds(20).toNanos();
 
-  /** A large upload's chunk waits behind those before it, and is costly to send twice. */
-  private static final int LARGE_HEDGE_DELAY_FACTOR = 3;
-
-  /** A chunk of this length has twice the least hedge delay, since its transfer takes longer. */
-  private static final int DELAY_DOUBLING_BYTES = 1 << 20;
-
-  /** A relayed append includes a round trip, and waits in the link's queue. */
-  private static final Duration MIN_RELAYED_HEDGE_DELAY = Duration.ofSeconds(3);
-
   /** A scan for due chunks visits all of them, and must not fill the loop when many are waiting. */
   private static final long SCAN_INTERVAL_PER_CHUNK_NANOS = 10_000;
 
@@ -65,10 +50,7 @@ public final class ChunkWriter implements Append.Listener {
   private final Session session;
   private final RelayedChunks relayedChunks;
   private final Map<String, RegionExtents> extentsByRegion = new LinkedHashMap<>();
-  private final Map<ChunkKind, LatencyEstimator> latencies = new EnumMap<>(ChunkKind.class);
-  private final LatencyEstimator relayedLatency = createEstimator(MIN_RELAYED_HEDGE_DELAY);
-  private final HedgeBudget hedgeBudget =
-      new HedgeBudget(/* callsPerHedge= */ 10, /* reserveCount= */ 128);
+  private final ChunkHedging hedging;
   private final DelayMeter smallAppendDelay = new DelayMeter();
   private final Set<Chunk> unfinishedChunks = new LinkedHashSet<>();
 
@@ -94,6 +76,7 @@ public final class ChunkWriter implements Append.Listener {
     this.session = session;
     homeWaitNanos = context.getNanoTime();
     nextScanNanos = homeWaitNanos;
+    hedging = new ChunkHedging(context, settings.minHedgeDelay());
     relayedChunks = new RelayedChunks(context);
   }
 
@@ -118,12 +101,15 @@ public final class ChunkWriter implements Append.Listener {
 
   public void writeChunk(Chunk chunk) {
     chunk.createdNanos = context.getNanoTime();
-    hedgeBudget.recordCall();
+    hedging.recordChunk(chunk);
     unfinishedChunks.add(chunk);
     RegionStatus region = chunk.destination.get();
     if (!session.acceptsUploads()) {
       failChunk(chunk, Failures.createSessionEnded());
     } else if (region.isLocal() || chunk.source != null) {
+      if (chunk.kind == ChunkKind.SMALL) {
+        getExtents(region).recordSmallChunk(chunk.length, chunk.createdNanos);
+      }
       sendChunk(chunk, chunk.createdNanos);
     } else {
       relayedChunks.addChunk(
@@ -170,9 +156,9 @@ public final class ChunkWriter implements Append.Listener {
   public void onSynced(Append append, StoredRange range) {
     Chunk chunk = append.getChunk();
     long nowNanos = context.getNanoTime();
-    LatencyEstimator latency = getLatency(chunk, range.extent());
-    latency.addSample(nowNanos - range.sentNanos());
-    if (latency != relayedLatency && chunk.kind == ChunkKind.SMALL) {
+    hedging.recordSync(append, nowNanos);
+    if (chunk.kind == ChunkKind.SMALL
+        && range.extent().getLocation().getRegion().equals(context.region())) {
       smallAppendDelay.addSample(nowNanos - range.sentNanos(), nowNanos);
     }
     relayedChunks.recordSync(chunk, range.sentNanos());
@@ -203,17 +189,26 @@ public final class ChunkWriter implements Append.Listener {
       extent = extents.selectExtent(ChunkKind.CODED, /* allowsLateNodes= */ false, nowNanos);
     }
     if (extent == null) {
-      extent =
-          extents.selectExtent(getReplicatedKind(chunk), /* allowsLateNodes= */ false, nowNanos);
+      extent = selectExtent(extents, chunk, /* allowsLateNodes= */ false, nowNanos);
     }
     if (extent == null) {
-      extent =
-          extents.selectExtent(getReplicatedKind(chunk), /* allowsLateNodes= */ true, nowNanos);
+      extent = selectExtent(extents, chunk, /* allowsLateNodes= */ true, nowNanos);
     }
     if (extent == null && mayOverflow(chunk, nowNanos)) {
       extent = extents.selectOverflowExtent(nowNanos);
     }
     startAppend(chunk, extent, nowNanos);
+  }
+
+  private static @Nullable OpenExtent selectExtent(
+      RegionExtents extents, Chunk chunk, boolean allowsLateNodes, long nowNanos) {
+    OpenExtent extent =
+        chunk.kind == ChunkKind.SMALL && extents.codesSmallChunks()
+            ? extents.selectExtent(ChunkKind.SMALL_CODED, allowsLateNodes, nowNanos)
+            : null;
+    return extent != null
+        ? extent
+        : extents.selectExtent(getReplicatedKind(chunk), allowsLateNodes, nowNanos);
   }
 
   /**
@@ -229,16 +224,13 @@ public final class ChunkWriter implements Append.Listener {
 
   private void hedgeChunk(Chunk chunk, long nowNanos) {
     OpenExtent extent = null;
-    boolean isStuck =
-        chunk.appends.size() == 1 && nowNanos - chunk.createdNanos >= MAX_UNHEDGED_WAIT_NANOS;
     if (chunk.appends.size() < MAX_CONCURRENT_APPENDS_PER_CHUNK
-        && (hedgeBudget.allowsHedge() || isStuck)) {
-      extent =
-          getExtents(chunk.destination.get())
-              .selectExtent(getReplicatedKind(chunk), /* allowsLateNodes= */ false, nowNanos);
+        && hedging.allowsHedge(chunk, nowNanos)) {
+      RegionExtents extents = getExtents(chunk.destination.get());
+      extent = selectExtent(extents, chunk, /* allowsLateNodes= */ false, nowNanos);
     }
     if (extent != null) {
-      hedgeBudget.recordHedge();
+      hedging.recordHedge(chunk);
       metrics.hedges().increment();
     }
     startAppend(chunk, extent, nowNanos);
@@ -257,7 +249,7 @@ public final class ChunkWriter implements Append.Listener {
     }
     var append = new Append(chunk, extent, this, nowNanos);
     chunk.appends.add(append);
-    setDueTime(chunk, nowNanos + getDelayNanos(chunk, extent), nowNanos);
+    setDueTime(chunk, hedging.getDueNanos(append, nowNanos), nowNanos);
     extent.getQueue().addAppend(append, nowNanos);
   }
 
@@ -349,28 +341,12 @@ public final class ChunkWriter implements Append.Listener {
   /** The time that an append has spent in its queue does not count against its nodes. */
   private boolean updateIsDue(Chunk chunk, long nowNanos) {
     if (nowNanos - chunk.dueNanos >= 0 && !chunk.appends.isEmpty()) {
-      Append append = chunk.appends.getLast();
-      chunk.dueNanos = append.getSentNanos() + getDelayNanos(chunk, append.getExtent());
+      chunk.dueNanos = hedging.getDueNanos(chunk.appends.getLast(), nowNanos);
       if (nowNanos - chunk.dueNanos >= 0 && !relayedChunks.tryStartHedge(chunk, nowNanos)) {
         chunk.dueNanos = nowNanos + Deadlines.CHECK_INTERVAL.toNanos();
       }
     }
     return nowNanos - chunk.dueNanos >= 0;
-  }
-
-  private long getDelayNanos(Chunk chunk, OpenExtent extent) {
-    long minDelayNanos = getMinHedgeDelay(chunk.kind).toNanos();
-    long delayNanos =
-        Math.max(
-            getLatency(chunk, extent).getHedgeDelayNanos(),
-            minDelayNanos + minDelayNanos * chunk.length / DELAY_DOUBLING_BYTES);
-    return delayNanos * chunk.appends.size();
-  }
-
-  private Duration getMinHedgeDelay(ChunkKind kind) {
-    return settings
-        .minHedgeDelay()
-        .multipliedBy(kind == ChunkKind.SMALL ? 1 : LARGE_HEDGE_DELAY_FACTOR);
   }
 
   private void setDueTime(Chunk chunk, long dueNanos, long nowNanos) {
@@ -398,17 +374,6 @@ public final class ChunkWriter implements Append.Listener {
       cancelChunk(chunk);
       chunk.listener.onFailed(failure);
     }
-  }
-
-  private static LatencyEstimator createEstimator(Duration minHedgeDelay) {
-    return new LatencyEstimator(Duration.ZERO, minHedgeDelay, Duration.ZERO);
-  }
-
-  private LatencyEstimator getLatency(Chunk chunk, OpenExtent extent) {
-    if (!extent.getLocation().getRegion().equals(context.region())) {
-      return relayedLatency;
-    }
-    return latencies.computeIfAbsent(chunk.kind, kind -> createEstimator(getMinHedgeDelay(kind)));
   }
 
   /** Three copies need the fewest nodes, so they stand in for a code. */

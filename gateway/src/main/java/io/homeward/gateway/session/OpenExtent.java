@@ -32,9 +32,11 @@ public final class OpenExtent {
   private final Session session;
   private final StorageClient storage;
   private final AppendQueue queue;
+  private final ChunkKind kind;
   private final ExtentLocation location;
   private final List<NodeStatus> nodes;
   private final @Nullable NodeStatus relay;
+  private final OutboundPath outboundPath;
   private final long firstWriteNanos;
 
   /** Ranges to release, once the sealed length shows which of them exist. */
@@ -53,16 +55,20 @@ public final class OpenExtent {
       Session session,
       GatewayContext context,
       GatewaySettings settings,
+      ChunkKind kind,
       ExtentLocation location,
       List<NodeStatus> nodes,
       @Nullable NodeStatus relay,
+      OutboundPath outboundPath,
       long nowNanos) {
     this.session = session;
+    this.kind = kind;
     storage = new StorageClient(context.rpc());
     queue = new AppendQueue(context, this, settings.appendInterval(), nowNanos);
     this.location = location;
     this.nodes = nodes;
     this.relay = relay;
+    this.outboundPath = outboundPath;
     firstWriteNanos = nowNanos;
     lastWriteNanos = nowNanos;
     lastSyncNanos = nowNanos;
@@ -70,6 +76,10 @@ public final class OpenExtent {
 
   public ExtentLocation getLocation() {
     return location;
+  }
+
+  ChunkKind getKind() {
+    return kind;
   }
 
   /** Returns the replicas' nodes, in the placement's order. */
@@ -80,6 +90,10 @@ public final class OpenExtent {
   /** Returns the gateway through which appends reach another region's replicas. */
   @Nullable NodeStatus getRelay() {
     return relay;
+  }
+
+  OutboundPath getOutboundPath() {
+    return outboundPath;
   }
 
   AppendQueue getQueue() {
@@ -131,20 +145,26 @@ public final class OpenExtent {
   /** Returns the offset of a new pending range. */
   long allocateRange(int length, long nowNanos) {
     long offset = nextOffset;
-    nextOffset += Placements.getPaddedLength(location.getPlacement().getLayout(), length);
-    if (nextOffset > offset + length) {
-      unusedRanges.add(createFragment(offset + length, nextOffset - offset - length));
-    }
+    nextOffset += length;
     lastWriteNanos = nowNanos;
     pendingRangeCount++;
     return offset;
   }
 
-  /** Records that every replica has synced a pending range, and so all bytes before it. */
+  /** Leaves the rest of the last stripe unused, since its zeros are about to be sent. */
+  void padLastStripe() {
+    long endOffset = Placements.getPaddedLength(location.getPlacement().getLayout(), nextOffset);
+    if (endOffset > nextOffset) {
+      unusedRanges.add(createFragment(nextOffset, endOffset - nextOffset));
+      nextOffset = endOffset;
+    }
+  }
+
+  /** Records that every replica has synced all stripes up to the end of a pending range. */
   void storeRange(long offset, int length, long nowNanos) {
     lastSyncNanos = nowNanos;
     long endOffset =
-        offset + Placements.getPaddedLength(location.getPlacement().getLayout(), length);
+        Placements.getPaddedLength(location.getPlacement().getLayout(), offset + length);
     acknowledgedLength = Math.max(acknowledgedLength, endOffset);
     pendingRangeCount--;
     storedRangeCount++;
@@ -188,7 +208,8 @@ public final class OpenExtent {
     isSealed = true;
     for (Fragment range : unusedRanges) {
       if (range.getOffset() < acknowledgedLength) {
-        session.releaseRange(range);
+        long length = Math.min(range.getLength(), acknowledgedLength - range.getOffset());
+        session.releaseRange(createFragment(range.getOffset(), length));
       }
     }
     unusedRanges.clear();

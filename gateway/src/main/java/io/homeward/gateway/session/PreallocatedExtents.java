@@ -72,23 +72,18 @@ final class PreallocatedExtents {
     return standbys.isEmpty();
   }
 
-  /**
-   * Removes an extent whose nodes and expected latency are acceptable: one on this node, unless
-   * another is significantly faster.
-   */
+  /** Removes the fastest extent whose nodes and expected latency are acceptable. */
   @Nullable ExtentLocation takeExtent(
-      Predicate<NodeStatus> isAcceptable, LongPredicate isLatencyAcceptable, long nowNanos) {
+      Predicate<List<NodeStatus>> isAcceptable, LongPredicate isLatencyAcceptable, long nowNanos) {
     Standby best = null;
-    long bestCost = Long.MAX_VALUE;
+    long bestNanos = Long.MAX_VALUE;
     for (Standby preallocated : standbys) {
       long latencyNanos = NodeStatus.getExpectedLatencyNanos(preallocated.nodes(), nowNanos);
-      if (isLatencyAcceptable.test(latencyNanos)
-          && NodeStatus.areAll(preallocated.nodes(), isAcceptable)) {
-        long cost = latencyNanos * (preallocated.listNodeIds().contains(context.nodeId()) ? 2 : 3);
-        if (cost < bestCost) {
-          best = preallocated;
-          bestCost = cost;
-        }
+      if (latencyNanos < bestNanos
+          && isLatencyAcceptable.test(latencyNanos)
+          && isAcceptable.test(preallocated.nodes())) {
+        best = preallocated;
+        bestNanos = latencyNanos;
       }
     }
     if (best == null) {
@@ -97,6 +92,19 @@ final class PreallocatedExtents {
     standbys.remove(best);
     refill();
     return best.location();
+  }
+
+  /** Returns the least expected latency of an extent without {@code node}, or an hour. */
+  long getLeastLatencyWithout(NodeStatus node, long nowNanos) {
+    long leastNanos = Duration.ofHours(1).toNanos();
+    for (Standby preallocated : standbys) {
+      if (!preallocated.nodes().contains(node)) {
+        leastNanos =
+            Math.min(
+                leastNanos, NodeStatus.getExpectedLatencyNanos(preallocated.nodes(), nowNanos));
+      }
+    }
+    return leastNanos;
   }
 
   /** While nodes are late every chunk calls this, and planning costs as much as an upload. */

@@ -1,6 +1,8 @@
 package io.homeward.gateway.session;
 
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.common.load.DecayingSum;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.placement.NodeLatency;
@@ -33,6 +35,9 @@ public final class RegionExtents {
   /** The code's width, and spare nodes for the repair of two losses. */
   private static final int MIN_CODING_NODE_COUNT = 8;
 
+  /** Small chunks stay coded down to this share of the rate at which their coding starts. */
+  private static final double CODING_END_RATIO = 0.6;
+
   private static final int MAX_EXTENTS_PER_KIND = 4;
 
   /** Each extent costs a registration and a relocation, so speed alone closes no younger one. */
@@ -49,13 +54,48 @@ public final class RegionExtents {
   /** The overflow extent may grow to this multiple of an extent's usual maximum. */
   private static final int MAX_OVERFLOW_FACTOR = 4;
 
+  /**
+   * What a chunk asks of an extent.
+   *
+   * @param requiredNode must hold a replica, unless it is null
+   */
+  private record Criteria(
+      ChunkKind kind, boolean allowsLateNodes, @Nullable NodeStatus requiredNode, long nowNanos) {
+    boolean acceptsNode(NodeStatus node) {
+      return node.isWritable(kind.getMaxFillRatio(), nowNanos)
+          && (allowsLateNodes || !node.isLate());
+    }
+
+    boolean acceptsNodes(List<NodeStatus> nodes) {
+      return (requiredNode == null || nodes.contains(requiredNode))
+          && NodeStatus.areAll(nodes, this::acceptsNode);
+    }
+
+    /** Like three copies, coded small chunks survive the loss of any two failure domains. */
+    boolean acceptsStandby(List<NodeStatus> nodes) {
+      return acceptsNodes(nodes)
+          && (kind != ChunkKind.SMALL_CODED
+              || NodeStatus.countFailureDomains(nodes) == nodes.size());
+    }
+
+    boolean acceptsExtent(OpenExtent extent) {
+      NodeStatus relay = extent.getRelay();
+      return acceptsNodes(extent.getNodes()) && (relay == null || acceptsNode(relay));
+    }
+  }
+
   private final GatewaySettings settings;
   private final Session session;
   private final RegionStatus region;
   private final GatewayContext context;
   private final PreallocatedExtents replicatedStandbys;
   private final PreallocatedExtents codedStandbys;
+  private final OutboundPath outboundPath;
+  private final NodeStatus localNode;
   private final Map<ChunkKind, List<OpenExtent>> extentsByKind = new EnumMap<>(ChunkKind.class);
+
+  private final DecayingSum smallChunkBytes = new DecayingSum(Duration.ofSeconds(1));
+  private boolean hasHighSmallChunkRate;
 
   /** The last extent that filled up. It stays open until home has registered another. */
   private @Nullable OpenExtent overflowExtent;
@@ -70,6 +110,8 @@ public final class RegionExtents {
     this.session = session;
     this.region = region;
     this.context = context;
+    outboundPath = new OutboundPath(context.getNanoTime());
+    localNode = region.getNode(context.nodeId());
     replicatedStandbys =
         new PreallocatedExtents(context, session, region, Placements.REPLICATED, onRegistered);
     codedStandbys = new PreallocatedExtents(context, session, region, CODED_LAYOUT, onRegistered);
@@ -85,6 +127,23 @@ public final class RegionExtents {
         && (!region.getName().equals(session.getHomeRegion()) || isHomeCoded());
   }
 
+  void recordSmallChunk(int length, long nowNanos) {
+    smallChunkBytes.add(length, nowNanos);
+    hasHighSmallChunkRate =
+        smallChunkBytes.getRate(nowNanos)
+            >= settings.smallCodingBytesPerSecond()
+                * (hasHighSmallChunkRate ? CODING_END_RATIO : 1);
+  }
+
+  /** At home, the objects would stay in short cells, and each read would take several nodes. */
+  boolean codesSmallChunks() {
+    return hasHighSmallChunkRate
+        && !region.getName().equals(session.getHomeRegion())
+        && region.getFailureDomainCount() >= MIN_CODING_NODE_COUNT
+        && isCodingEnabled()
+        && context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V5;
+  }
+
   private boolean isHomeCoded() {
     ClusterSnapshot snapshot = context.clusterView().getSnapshot();
     return snapshot.findSharedSettings().map(shared -> shared.getMinCodedBytes() > 0).orElse(true);
@@ -92,26 +151,41 @@ public final class RegionExtents {
 
   /** Returns an extent that can take a chunk now, or null. */
   @Nullable OpenExtent selectExtent(ChunkKind kind, boolean allowsLateNodes, long nowNanos) {
-    Predicate<NodeStatus> isAcceptable =
-        node ->
-            node.isWritable(kind.getMaxFillRatio(), nowNanos)
-                && (allowsLateNodes || !node.isLate());
     List<OpenExtent> extents = listWritableExtents(kind);
-    OpenExtent extent = findOpenExtent(extents, kind, isAcceptable, nowNanos);
+    OpenExtent extent = null;
+    if (region.isLocal() && !isLocalNodeSlow(nowNanos)) {
+      extent = selectAmong(extents, new Criteria(kind, allowsLateNodes, localNode, nowNanos));
+    }
     if (extent == null) {
-      // Three copies stand in for a code, so no coded extent needs to make room.
-      if (kind != ChunkKind.CODED || extents.size() < MAX_EXTENTS_PER_KIND) {
-        extent = openStandby(extents, kind, isAcceptable, _ -> true, nowNanos);
-      }
-    } else if (kind == ChunkKind.SMALL) {
-      extent = replaceIfSlow(extent, extents, isAcceptable, nowNanos);
+      extent = selectAmong(extents, new Criteria(kind, allowsLateNodes, null, nowNanos));
     }
     if (extent == null) {
       getStandbys(kind).refillIfDue(nowNanos);
-    } else if (kind == ChunkKind.SMALL) {
+    } else if (kind.isSmall()) {
       Collections.swap(extents, 0, extents.indexOf(extent));
     }
     return extent;
+  }
+
+  private @Nullable OpenExtent selectAmong(List<OpenExtent> extents, Criteria criteria) {
+    OpenExtent extent = findOpenExtent(extents, criteria);
+    if (extent != null) {
+      return criteria.kind().isSmall() ? replaceIfSlow(extent, extents, criteria) : extent;
+    }
+    // Three copies stand in for the code of a large upload, so no such extent needs to make room.
+    return criteria.kind() != ChunkKind.CODED || extents.size() < MAX_EXTENTS_PER_KIND
+        ? openStandby(extents, criteria, _ -> true)
+        : null;
+  }
+
+  /**
+   * A replica on this node saves a transfer, which only a disk far slower than others outweighs.
+   */
+  private boolean isLocalNodeSlow(long nowNanos) {
+    long latencyNanos = localNode.getLatency().getMeanNanos(nowNanos);
+    return NodeLatency.isSignificantlySlower(latencyNanos, NodeLatency.MIN_NANOS)
+        && NodeLatency.isSignificantlySlower(
+            latencyNanos, replicatedStandbys.getLeastLatencyWithout(localNode, nowNanos));
   }
 
   /** Returns the overflow extent if it can take a chunk of a large upload now, or null. */
@@ -134,7 +208,7 @@ public final class RegionExtents {
   }
 
   private PreallocatedExtents getStandbys(ChunkKind kind) {
-    return kind == ChunkKind.CODED ? codedStandbys : replicatedStandbys;
+    return kind.isCoded() ? codedStandbys : replicatedStandbys;
   }
 
   /** Returns the mutable list of the extents that have room, with the preferred one first. */
@@ -154,13 +228,13 @@ public final class RegionExtents {
     return extents;
   }
 
-  private static @Nullable OpenExtent findOpenExtent(
-      List<OpenExtent> extents, ChunkKind kind, Predicate<NodeStatus> isAcceptable, long nowNanos) {
+  private static @Nullable OpenExtent findOpenExtent(List<OpenExtent> extents, Criteria criteria) {
     OpenExtent best = null;
     long bestNanos = 0;
     for (OpenExtent extent : extents) {
-      if (extent.hasOnlyNodes(isAcceptable)) {
-        long latencyNanos = kind == ChunkKind.SMALL ? extent.getExpectedLatencyNanos(nowNanos) : 0;
+      if (criteria.acceptsExtent(extent)) {
+        long latencyNanos =
+            criteria.kind().isSmall() ? extent.getExpectedLatencyNanos(criteria.nowNanos()) : 0;
         if (best == null || NodeLatency.isSignificantlySlower(bestNanos, latencyNanos)) {
           best = extent;
           bestNanos = latencyNanos;
@@ -171,11 +245,8 @@ public final class RegionExtents {
   }
 
   /** Returns a new extent on much faster nodes, or else {@code extent}. */
-  private OpenExtent replaceIfSlow(
-      OpenExtent extent,
-      List<OpenExtent> extents,
-      Predicate<NodeStatus> isAcceptable,
-      long nowNanos) {
+  private OpenExtent replaceIfSlow(OpenExtent extent, List<OpenExtent> extents, Criteria criteria) {
+    long nowNanos = criteria.nowNanos();
     long latencyNanos = extent.getExpectedLatencyNanos(nowNanos);
     LongPredicate isFaster = nanos -> MIN_NEW_EXTENT_SPEEDUP * nanos < latencyNanos;
     if (!isFaster.test(NodeLatency.MIN_NANOS)
@@ -183,8 +254,7 @@ public final class RegionExtents {
             && findSlowest(extents, nowNanos).getAgeNanos(nowNanos) < MIN_REPLACED_AGE_NANOS)) {
       return extent;
     }
-    return Objects.requireNonNullElse(
-        openStandby(extents, ChunkKind.SMALL, isAcceptable, isFaster, nowNanos), extent);
+    return Objects.requireNonNullElse(openStandby(extents, criteria, isFaster), extent);
   }
 
   private static OpenExtent findSlowest(List<OpenExtent> extents, long nowNanos) {
@@ -194,13 +264,11 @@ public final class RegionExtents {
 
   /** Adds a standby extent to {@code extents}, in place of the slowest if there are too many. */
   private @Nullable OpenExtent openStandby(
-      List<OpenExtent> extents,
-      ChunkKind kind,
-      Predicate<NodeStatus> isAcceptable,
-      LongPredicate isLatencyAcceptable,
-      long nowNanos) {
+      List<OpenExtent> extents, Criteria criteria, LongPredicate isLatencyAcceptable) {
+    long nowNanos = criteria.nowNanos();
     ExtentLocation location =
-        getStandbys(kind).takeExtent(isAcceptable, isLatencyAcceptable, nowNanos);
+        getStandbys(criteria.kind())
+            .takeExtent(criteria::acceptsStandby, isLatencyAcceptable, nowNanos);
     if (location == null) {
       return null;
     }
@@ -213,8 +281,18 @@ public final class RegionExtents {
         location.getPlacement().getReplicasList().stream()
             .map(replica -> region.getNode(replica.getNodeId()))
             .toList();
-    NodeStatus relay = region.isLocal() ? null : selectRelay(nodes, isAcceptable);
-    var extent = new OpenExtent(session, context, settings, location, nodes, relay, nowNanos);
+    NodeStatus relay = region.isLocal() ? null : selectRelay(nodes, criteria::acceptsNode);
+    var extent =
+        new OpenExtent(
+            session,
+            context,
+            settings,
+            criteria.kind(),
+            location,
+            nodes,
+            relay,
+            outboundPath,
+            nowNanos);
     extents.add(extent);
     return extent;
   }

@@ -17,21 +17,21 @@ class PeerSelectionTest {
   private static final long FREE_BYTES = 1 << 29;
 
   @ParameterizedTest
-  @CsvSource({"12, 12", "48, 48", "48, 3", "300, 4", "300, 300"})
-  void givesEveryGatewayEightPeersAndEveryNodeSimilarLoad(int nodeCount, int domainCount) {
+  @CsvSource({"16, 16", "48, 48", "48, 3", "300, 4", "300, 300"})
+  void givesEveryGatewayFourteenPeersAndEveryNodeSimilarLoad(int nodeCount, int domainCount) {
     List<NodeStatus> nodes = createNodes(nodeCount, id -> "d" + id * domainCount / nodeCount);
     Multiset<NodeStatus> uses = HashMultiset.create();
 
     for (NodeStatus gateway : nodes) {
       List<NodeStatus> peers = PeerSelection.selectPeers(nodes, nodes, nodes, gateway.getId());
 
-      assertThat(peers).hasSize(8).doesNotHaveDuplicates().contains(gateway);
+      assertThat(peers).hasSize(14).doesNotHaveDuplicates().contains(gateway);
       assertThat(peers.stream().map(NodeStatus::getFailureDomain).distinct())
-          .hasSize(Math.min(8, domainCount));
+          .hasSize(Math.min(14, domainCount));
       uses.addAll(peers);
     }
 
-    assertThat(nodes).allSatisfy(node -> assertThat(uses.count(node)).isEqualTo(8));
+    assertThat(nodes).allSatisfy(node -> assertThat(uses.count(node)).isEqualTo(14));
   }
 
   @Test
@@ -67,9 +67,9 @@ class PeerSelectionTest {
     candidates.remove(original.get(2));
 
     assertThat(PeerSelection.selectPeers(candidates, nodes, nodes, 0))
-        .hasSize(8)
+        .hasSize(14)
         .doesNotContain(fuller, original.get(2))
-        .containsAll(original.subList(3, 8));
+        .containsAll(original.subList(3, 14));
   }
 
   private static List<NodeStatus> createNodes(int count, IntFunction<String> getDomain) {
