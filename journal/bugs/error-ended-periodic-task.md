@@ -17,7 +17,7 @@ those errors, which left in-flight flags set.
 
 A periodic task survives any error. Any `OutOfMemoryError` that reaches a logger, `Futures.unwrap`
 or a connection's exception handler halts the node, since the state of the interrupted code is
-unknown. A callback that discards its failure unread still hides one.
+unknown. The JVM [now stops](background-failures-were-invisible.md) before a callback can discard one.
 
 ## Test
 

@@ -22,6 +22,9 @@ and of five more nodes per region:
   expired new objects. Now each node adopts its peers' trusted time, and saves it during a jump. They exchange the time, not the
   jump's length, which would survive the clocks' return.
   Each exchange loses its latency, which prolongs the wait by about 1% in the simulation.
+- After those 10 s, three fast nodes that had restarted without the others agreed among themselves, as an independent review by a model noted.
+  So each node saves the agreed time every 5 minutes. While it has never read some clock, it stays within 15 minutes of that time plus its own running time.
+  Waiting for every clock would have ended all expiry beside one dead node. Now that only delays it by the node's downtime.
 
 A wider median was rejected: one bad time server can hold any majority. So was a clock that never jumps, since a
 home that starts with the wrong time would then keep it.

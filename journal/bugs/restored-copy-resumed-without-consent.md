@@ -28,8 +28,8 @@ detection of lost write-ahead files:
 | `cp -a`; `rsync -a --inplace`; `cp -a` of 0.3.0's data; `shard mark-restored` | `AWAITING_CONSENT`, and healthy after `force-resume` |
 | Back to 0.3.0 | Healthy |
 
-**What remains.** A snapshot of a device keeps every attribute. A log that 0.3.0 wrote last has no marker, and shows a copy only
-by a birth time after its mtime. Both need `shard mark-restored`, and otherwise rely on the witnesses, as the expected failures
+**What remains.** A snapshot of a device keeps every attribute, and needs [other evidence](snapshot-resumed-without-consent.md). A log that 0.3.0 wrote last has no marker, and shows a copy only
+by a birth time after its mtime. What is not detected needs `shard mark-restored`, and otherwise relies on the witnesses, as the expected failures
 in `LateWitnessTest` and `RegionDiscoveryTest` show. Tests of the witnesses remove the markers from their restored disks.
 
 **Tests.** `CopyDetectorTest` and `RestoredCopyTest`. Two older tests failed because their set-up copied all five voters.

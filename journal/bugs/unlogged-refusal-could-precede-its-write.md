@@ -15,5 +15,6 @@ its result row or fence would then refuse.
 **Test.** `CommitProtocolTest.reportsEndedSessionOnlyAfterTheDeadlineWhileAnotherCopyIsUnanswered` checks the wait. It does not
 stage the race.
 
-**What remains.** A follower sends a request to a new leader while the old one may still answer. If the session expires between
-the new leader's verification and the old one's, a single copy from the gateway meets the same race.
+**The same mistake in a follower.** It sends a request to a new leader while the old one may still answer, so a single copy from the gateway
+met the same race. After a second copy it now omits that refusal from its answer. The gateway sends the write again, and so waits.
+`reportsEndedSessionOnlyAfterTheDeadlineWhileAFollowersOtherCopyIsUnanswered` checks that.

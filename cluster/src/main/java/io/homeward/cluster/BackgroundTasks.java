@@ -1,6 +1,7 @@
 package io.homeward.cluster;
 
 import io.homeward.common.Futures;
+import io.homeward.common.UnexpectedFailures;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +25,7 @@ public final class BackgroundTasks {
             (_, failure) -> {
               runningNames.remove(name);
               if (failure != null) {
+                UnexpectedFailures.report(failure);
                 LOG.info("Cannot {} yet: {}", name, Futures.unwrap(failure).toString());
               }
             });

@@ -1,5 +1,6 @@
 package io.homeward.cluster;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.ClusterException.Reason;
@@ -13,8 +14,10 @@ import io.homeward.cluster.view.Revocations;
 import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.MapRequest;
 import io.homeward.protocol.cluster.RegionState;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +88,31 @@ class RevocationTest {
     cluster.scheduler.runFor(Duration.ofSeconds(10));
 
     assertThat(getPolicy()).isEmpty();
+  }
+
+  /** The client's next upload commits in a shard, and so can precede the change. */
+  @Test
+  @KnownBug(failureMessage = "policy after the close")
+  void neverAppliesAProposalAfterItsClientHasLeft() {
+    var isConnected = new AtomicBoolean(true);
+    cluster.network.setExtraDelay(
+        message -> {
+          if (message.body() instanceof MapRequest request
+              && request.hasReplacement()
+              && message.sourceNodeId() == EDGE_NODE_ID) {
+            isConnected.set(false);
+          }
+          return Duration.ZERO;
+        });
+
+    cluster.awaitFailure(
+        cluster
+            .getBuckets(EDGE_NODE_ID)
+            .withPrecondition(_ -> checkState(isConnected.get(), "The client has disconnected"))
+            .setPolicy(TestMaps.BUCKET_NAME, "public"));
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(getPolicy()).as("policy after the close").isEmpty();
   }
 
   @Test

@@ -1,6 +1,6 @@
 package io.homeward.relocation;
 
-import static com.google.common.base.Preconditions.checkState;
+import static io.homeward.common.NotReadyException.checkReady;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Comparators;
@@ -8,6 +8,7 @@ import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.ListExtents;
@@ -78,6 +79,7 @@ final class JournalCleanup {
         Duration.ofNanos(scheduler.getNanoTime() - startNanos).multipliedBy(PAUSE_FACTOR);
     dueNanos = scheduler.getNanoTime() + Comparators.max(MIN_INTERVAL, pause).toNanos();
     if (failure != null) {
+      UnexpectedFailures.report(failure);
       successfulScanCount = 0;
       LOG.info("Keeping the unreadable journal files: {}", Futures.unwrap(failure).getMessage());
     } else if (++successfulScanCount >= REQUIRED_SCAN_COUNT) {
@@ -88,7 +90,7 @@ final class JournalCleanup {
   /** Fails if a shard does not answer, or at the first extent that may need the files. */
   private CompletableFuture<Void> scanShards(ClusterSnapshot snapshot) {
     // A removed node's files may be the last trace of a lost region's bytes.
-    checkState(!snapshot.isRemoved(nodeId), "nodeId=%s is removed", nodeId);
+    checkReady(!snapshot.isRemoved(nodeId), "nodeId=%s is removed", nodeId);
     CompletableFuture<Void> scanned = completedFuture(null);
     for (Shard shard : snapshot.getShards()) {
       scanned =
@@ -133,7 +135,7 @@ final class JournalCleanup {
         .run(rpc, INSPECTION_TIMEOUT)
         .thenRun(
             () ->
-                checkState(
+                checkReady(
                     ownReplicas.stream()
                         .allMatch(
                             each -> inspection.isComplete(row.getLocation(), each, endOffset)),

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.OpenExtentReport;
 import io.homeward.protocol.extents.ReportOpenExtents;
+import io.homeward.protocol.storage.ReadRequest;
 import io.homeward.protocol.storage.ReplicaKey;
 import io.homeward.relocation.placement.PlacementStore;
 import io.homeward.shard.api.ExtentIds;
@@ -115,6 +116,36 @@ class LostSwapTest {
         (nodeId, disk) -> cluster.start(nodeId, disk, SimulatedCluster.CAPACITY_BYTES));
 
     cluster.assertHealthyAfter(40);
+    writer.assertAllReadable();
+  }
+
+  @Test
+  void keepsAPlacementFromAfterTheResumeWhileItsDisksAreAbsent() {
+    long extentId = writer.writeExtent(10_000, 11, 12, 13);
+    cluster.assertHealthyAfter(10);
+    int staleNodeId = cluster.getNodeIds(extentId).getFirst();
+    cluster.prepareRollback().run();
+    // Repairs replace the replicas one by one, and only the first node keeps its former one.
+    cluster.kill(staleNodeId);
+    for (int nodeId : cluster.getNodeIds(extentId).subList(1, 3)) {
+      cluster.startEmpty(nodeId, SimulatedCluster.CAPACITY_BYTES);
+      cluster.runForSeconds(60);
+    }
+    Map<Integer, InMemoryDisk> disksByNodeId =
+        Maps.toMap(cluster.getNodeIds(extentId), cluster::getDisk);
+    disksByNodeId.forEach(
+        (nodeId, disk) ->
+            cluster.restartWithDiskFault(nodeId, disk, InMemoryDisk::deleteDirectory));
+    cluster.setDropFilter(message -> message.body() instanceof ReadRequest);
+    cluster.start(staleNodeId, cluster.getDisk(staleNodeId), SimulatedCluster.CAPACITY_BYTES);
+    cluster.runForSeconds(20);
+
+    disksByNodeId.forEach(
+        (nodeId, disk) -> cluster.start(nodeId, disk, SimulatedCluster.CAPACITY_BYTES));
+    cluster.runForSeconds(20);
+    cluster.startEmpty(staleNodeId, SimulatedCluster.CAPACITY_BYTES);
+    cluster.setDropFilter(_ -> false);
+
     writer.assertAllReadable();
   }
 

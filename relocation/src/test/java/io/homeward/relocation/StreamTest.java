@@ -4,6 +4,7 @@ import static io.homeward.relocation.SimulatedCluster.NEARBY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.protocol.cluster.NodeState;
+import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.OpenExtentReport;
 import io.homeward.protocol.extents.TaskLease;
 import io.homeward.protocol.storage.Layout;
@@ -112,6 +113,29 @@ class StreamTest {
     cluster.assertHealthyAfter(40);
     writer.assertAllReadable();
     assertThat(cluster.getRow(extentId).toString()).doesNotContain("prefix");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void degradedPrefixIsUnderReplicatedUntilItsRepair(boolean restartsWithEmptyDisk) {
+    loseNearbyRegionBeforeTheSwap();
+    cluster.setDropFilter(
+        message ->
+            DrainTest.crossesLink(message)
+                || (message.body() instanceof CatalogRequest request && request.hasAcquireTask()));
+    int nodeId = listPrefixNodeIds().getLast();
+    if (restartsWithEmptyDisk) {
+      cluster.startEmpty(nodeId, SimulatedCluster.CAPACITY_BYTES);
+    } else {
+      cluster.kill(nodeId);
+    }
+    cluster.runForSeconds(10);
+    assertThat(cluster.getStatus().totals().orElseThrow().underReplicatedExtentCount()).isOne();
+
+    cluster.setDropFilter(DrainTest::crossesLink);
+    cluster.runForSeconds(90);
+
+    assertThat(cluster.getStatus().totals().orElseThrow().underReplicatedExtentCount()).isZero();
   }
 
   @Test

@@ -12,17 +12,15 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The file {@code clock-jump}. If it is lost, the region's other index nodes still have the time.
- */
+/** A file with one time. If it is lost, the other nodes still have their clocks and files. */
 final class ClockJumpFile implements ClockJump.Store {
   private static final Logger LOG = LoggerFactory.getLogger(ClockJumpFile.class);
 
   private final Path file;
   private CompletableFuture<Void> lastSave = CompletableFuture.completedFuture(null);
 
-  ClockJumpFile(Path dataDirectory) {
-    file = dataDirectory.resolve("clock-jump");
+  ClockJumpFile(Path file) {
+    this.file = file;
   }
 
   @Override
@@ -44,6 +42,10 @@ final class ClockJumpFile implements ClockJump.Store {
   }
 
   private void writeFile(OptionalLong trustedMillis) {
+    if (!Files.exists(file.resolveSibling(DataDirectory.IDENTITY_FILE_NAME))) {
+      // The next start would refuse a deleted or unmounted data directory that has this file.
+      return;
+    }
     try {
       if (trustedMillis.isPresent()) {
         PrivateFiles.write(file, trustedMillis.getAsLong() + "\n");

@@ -2,6 +2,7 @@ package io.homeward.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Streams;
 import io.homeward.consensus.disk.CopyDetector;
 import io.homeward.consensus.disk.MixedDirectories;
 import io.homeward.server.config.NodeConfig;
@@ -9,10 +10,33 @@ import io.homeward.server.config.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
-/** Records a restore that a node cannot detect, because its files have kept their inodes. */
+/** Reveals a restore in which the index's files have kept their inodes. */
 public final class IndexRestore {
   private IndexRestore() {}
+
+  /**
+   * Returns a file in each directory that may be on another device than the index: those of the
+   * storage role, and systemd's cache directory. Its name is hidden, so that a bare mount point
+   * with it still counts as empty.
+   */
+  static List<Path> listGenerationFiles(
+      NodeConfig config, String clusterId, Map<String, String> environment) {
+    return Streams.concat(
+            config.storage().directories().stream(),
+            config.storage().journalDirectory().stream(),
+            Stream.ofNullable(environment.get("CACHE_DIRECTORY")).map(Path::of))
+        .map(StorageDirectories::normalize)
+        .distinct()
+        .map(
+            directory ->
+                directory.resolve(
+                    ".index-generation-%s-%d".formatted(clusterId, config.node().id())))
+        .toList();
+  }
 
   /** Makes the replicas of a stopped node count as possibly old. */
   public static void markRestored(NodeConfig config) throws IOException {

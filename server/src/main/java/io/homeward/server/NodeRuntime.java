@@ -292,7 +292,8 @@ public final class NodeRuntime implements AutoCloseable {
             mapCopy::getSnapshot,
             wallClock,
             controlClient,
-            new ClockJumpFile(directory.getPath()));
+            new ClockJumpFile(directory.getPath().resolve("clock-jump")),
+            new ClockJumpFile(directory.getPath().resolve("clock-agreed")));
     shutdown.add("clock agreement", (AutoCloseable) agreement.start(rpc, meters)::cancel);
     describeClockFault = agreement::describeFault;
     GroupHost groupHost =
@@ -303,6 +304,8 @@ public final class NodeRuntime implements AutoCloseable {
                     initialMap.getClusterId(),
                     nodeId,
                     directory.prepareConsensusDirectory(),
+                    IndexRestore.listGenerationFiles(
+                        config, initialMap.getClusterId(), System.getenv()),
                     config.consensus(),
                     rpc.getClient(consensusLoop),
                     rpc,

@@ -9,13 +9,17 @@ import ch.qos.logback.core.read.ListAppender;
 import io.homeward.cluster.testing.InMemoryClusterHealth;
 import io.homeward.cluster.testing.InMemoryClusterView;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.common.UnexpectedFailures;
+import io.homeward.shard.api.IndexException;
 import io.homeward.shard.client.routing.IndexRouter;
 import io.homeward.shard.leader.bucket.MapDrivenTask;
-import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedNetwork;
 import io.homeward.testkit.SimulatedScheduler;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Random;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,7 +44,6 @@ class BackgroundFailureLogTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "warnings about the failing step")
   void warnsOfAStepThatThrowsAnUnexpectedException() {
     var router =
         new IndexRouter(
@@ -63,8 +66,17 @@ class BackgroundFailureLogTest {
     assertThat(attemptCount).hasPositiveValue();
     assertThat(appender.list)
         .as("warnings about the failing step")
-        .anyMatch(
-            event ->
-                event.getLevel().isGreaterOrEqual(Level.WARN) && event.getThrowableProxy() != null);
+        .filteredOn(event -> event.getLevel().isGreaterOrEqual(Level.WARN))
+        .singleElement()
+        .matches(event -> event.getThrowableProxy() != null);
+  }
+
+  @Test
+  void doesNotWarnOfAFault() {
+    UnexpectedFailures.report(new CompletionException(IndexException.createShardTimeout(1)));
+    UnexpectedFailures.report(new IOException("test"));
+    UnexpectedFailures.report(new CancellationException("test"));
+
+    assertThat(appender.list).isEmpty();
   }
 }

@@ -11,6 +11,7 @@ import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.DeletedBucket;
@@ -85,6 +86,7 @@ public final class CopyReconciler {
                           .forEach(bucket -> startReconciliation(snapshot, bucket));
                       startUpgrades(snapshot, buckets);
                     })
+                .whenComplete((_, failure) -> UnexpectedFailures.report(failure))
                 .exceptionally(_ -> null));
   }
 

@@ -70,6 +70,7 @@ public final class ClockAgreement {
   private final Map<Integer, Sample> samplesByNodeId = new HashMap<>();
 
   private final ClockJump jump;
+  private final AgreedTimeFloor floor;
   private volatile String fault = "";
 
   public ClockAgreement(
@@ -77,14 +78,16 @@ public final class ClockAgreement {
       Supplier<ClusterSnapshot> snapshots,
       WallClock clock,
       RpcClient client,
-      ClockJump.Store store) {
+      ClockJump.Store jumpStore,
+      ClockJump.Store agreedTimeStore) {
     this.self = self;
     this.snapshots = snapshots;
     this.clock = clock;
     this.client = client;
     scheduler = client.getScheduler();
     startMillis = getMonotonicMillis();
-    jump = new ClockJump(store, startMillis);
+    jump = new ClockJump(jumpStore, startMillis);
+    floor = new AgreedTimeFloor(agreedTimeStore, startMillis);
   }
 
   /** A node without the index role only answers. */
@@ -174,12 +177,17 @@ public final class ClockAgreement {
     NodeTime slowest = Collections.min(times, comparingLong(NodeTime::epochMillis));
     NodeTime fastest = Collections.max(times, comparingLong(NodeTime::epochMillis));
     setFault(findFault(slowest, fastest, jumpMillis));
-    boolean awaitsReadings =
-        times.size() <= peers.size() && nowMillis - startMillis < FIRST_READING_TIMEOUT.toMillis();
+    boolean hasUnreadClock = times.size() <= peers.size();
+    if (!fault.isEmpty()
+        || (hasUnreadClock && nowMillis - startMillis < FIRST_READING_TIMEOUT.toMillis())) {
+      clock.setAgreedMillis(OptionalLong.empty());
+      return;
+    }
+    long agreedMillis = Math.min(slowest.epochMillis(), trustedMillis);
+    long floorMillis = floor.advanceFloor(agreedMillis, hasUnreadClock, nowMillis);
+    // A clock that this process has never read may be the only right one.
     clock.setAgreedMillis(
-        fault.isEmpty() && !awaitsReadings
-            ? OptionalLong.of(Math.min(slowest.epochMillis(), trustedMillis))
-            : OptionalLong.empty());
+        OptionalLong.of(Math.min(agreedMillis, floorMillis + MAX_SPREAD.toMillis())));
   }
 
   private String findFault(NodeTime slowest, NodeTime fastest, long jumpMillis) {

@@ -14,7 +14,7 @@ public final class ClockJump {
 
   private static final Duration SAVE_INTERVAL = Duration.ofMinutes(10);
 
-  /** Keeps the trusted time across a restart, while there is a jump. */
+  /** Keeps one time across a restart. */
   public interface Store {
     OptionalLong loadTrustedMillis();
 

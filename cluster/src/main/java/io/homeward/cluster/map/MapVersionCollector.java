@@ -1,6 +1,6 @@
 package io.homeward.cluster.map;
 
-import static com.google.common.base.Preconditions.checkState;
+import static io.homeward.common.NotReadyException.checkReady;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.ClusterException;
@@ -167,7 +167,7 @@ public final class MapVersionCollector {
     return installNewestCopy()
         .thenApply(
             answers -> {
-              checkState(
+              checkReady(
                   answers.nodes().stream()
                       .anyMatch(node -> node.getRolesList().contains(Role.ROLE_INDEX)),
                   "No index node answered");

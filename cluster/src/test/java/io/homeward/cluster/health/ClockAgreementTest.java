@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,7 @@ class ClockAgreementTest {
   private final Map<Integer, ClockAgreement> agreements = new HashMap<>();
 
   private final Map<Integer, MemoryStore> stores = new HashMap<>();
+  private final Map<Integer, MemoryStore> agreedTimeStores = new HashMap<>();
 
   private static final class MemoryStore implements ClockJump.Store {
     private OptionalLong savedMillis = OptionalLong.empty();
@@ -91,6 +93,33 @@ class ClockAgreementTest {
   }
 
   @Test
+  void fastClocksThatRestartWithoutTheRightOnesStayWithinTheTolerance() {
+    IntStream.rangeClosed(4, 10).forEach(this::stopNode);
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      IntStream.rangeClosed(1, 3).forEach(nodeId -> skews.put(nodeId, Duration.ofDays(8)));
+      IntStream.rangeClosed(1, 3).forEach(this::startNode);
+      timeline.runFor(Duration.ofMinutes(6));
+
+      assertThat(clocks.values())
+          .allSatisfy(
+              clock ->
+                  assertThat(clock.findAgreedMillis().orElseThrow())
+                      .isLessThanOrEqualTo(
+                          timeline.getEpochMillis() + Duration.ofMinutes(15).toMillis()));
+    }
+  }
+
+  @Test
+  void aShortRestartBesideADeadNodeDelaysNoDeletion() {
+    stopNode(5);
+    timeline.runFor(Duration.ofHours(1));
+
+    restartNodes(1, 2, 3, 4);
+
+    assertAgreedTime(Duration.ZERO);
+  }
+
+  @Test
   void trustsAJumpOfAllClocksOnlyAfterAsMuchTime() {
     setSkew(10, SKEW);
     restartNodes(1);
@@ -138,35 +167,44 @@ class ClockAgreementTest {
   }
 
   private void restartNodes(int... nodeIds) {
-    for (int nodeId : nodeIds) {
-      SimulatedScheduler process = timeline.createProcess(Duration.ZERO);
-      SimulatedScheduler previous = processes.put(nodeId, process);
-      if (previous != null) {
-        previous.stop();
-        network.removeNode(nodeId);
-      }
-      var clock =
-          new WallClock(
-              () ->
-                  timeline.getEpochMillis() + skews.getOrDefault(nodeId, Duration.ZERO).toMillis(),
-              timeline::getNanoTime);
-      SimulatedNetwork.Endpoint endpoint = network.addNode(nodeId, process);
-      Node node = view.getSnapshot().getNode(nodeId);
-      var agreement =
-          new ClockAgreement(
-              node,
-              view::getSnapshot,
-              clock,
-              endpoint,
-              stores.computeIfAbsent(nodeId, _ -> new MemoryStore()));
-      agreement.start(endpoint, new SimpleMeterRegistry());
-      if (nodeId <= INDEX_NODE_COUNT) {
-        new ClockSynchronizer(node, view::getSnapshot, clock, endpoint).start(endpoint);
-        clocks.put(nodeId, clock);
-        agreements.put(nodeId, agreement);
-      }
-    }
+    IntStream.of(nodeIds).forEach(this::startNode);
     runChecked(Duration.ofSeconds(15));
+  }
+
+  private void stopNode(int nodeId) {
+    SimulatedScheduler process = processes.remove(nodeId);
+    if (process != null) {
+      process.stop();
+      network.removeNode(nodeId);
+    }
+    clocks.remove(nodeId);
+    agreements.remove(nodeId);
+  }
+
+  private void startNode(int nodeId) {
+    stopNode(nodeId);
+    SimulatedScheduler process = timeline.createProcess(Duration.ZERO);
+    processes.put(nodeId, process);
+    var clock =
+        new WallClock(
+            () -> timeline.getEpochMillis() + skews.getOrDefault(nodeId, Duration.ZERO).toMillis(),
+            timeline::getNanoTime);
+    SimulatedNetwork.Endpoint endpoint = network.addNode(nodeId, process);
+    Node node = view.getSnapshot().getNode(nodeId);
+    var agreement =
+        new ClockAgreement(
+            node,
+            view::getSnapshot,
+            clock,
+            endpoint,
+            stores.computeIfAbsent(nodeId, _ -> new MemoryStore()),
+            agreedTimeStores.computeIfAbsent(nodeId, _ -> new MemoryStore()));
+    agreement.start(endpoint, new SimpleMeterRegistry());
+    if (nodeId <= INDEX_NODE_COUNT) {
+      new ClockSynchronizer(node, view::getSnapshot, clock, endpoint).start(endpoint);
+      clocks.put(nodeId, clock);
+      agreements.put(nodeId, agreement);
+    }
   }
 
   /** At no moment may a node delete by a time that has not come. */

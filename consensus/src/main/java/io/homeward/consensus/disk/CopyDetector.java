@@ -1,5 +1,6 @@
 package io.homeward.consensus.disk;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.homeward.common.DurableFiles;
 import io.homeward.common.FileExistence;
@@ -27,8 +28,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The log stores the identity of a {@link MarkerFiles marker}. A new marker replaces it whenever
  * the log opens or has changed, so an older log names a marker that is gone or is itself a copy,
- * even after a restore in place that skips unchanged files. Only a snapshot of the device or file
- * system preserves the identity, and needs {@link #markRestored}.
+ * even after a restore in place that skips unchanged files. A snapshot preserves that identity, but
+ * has another {@link VolumeIdentity} if it has become a new device, or a lower generation than the
+ * {@link GenerationFiles}. Only a rollback of all devices in place needs {@link #markRestored}.
  */
 public final class CopyDetector {
   private static final Logger LOG = LoggerFactory.getLogger(CopyDetector.class);
@@ -40,6 +42,12 @@ public final class CopyDetector {
   private static final long CAUGHT_UP = 0;
 
   private final MarkerFiles markers;
+  private final GenerationFiles generationFiles;
+  private final VolumeIdentity volumes;
+
+  /** The highest generation that this process has read or written. */
+  private long generation;
+
   private volatile CopyRecord record = CopyRecord.getDefaultInstance();
   private @Nullable SharedLog log;
 
@@ -51,7 +59,9 @@ public final class CopyDetector {
   /** The record for a log that has replaced a damaged one, until that log has its own. */
   private CopyRecord inheritedRecord = CopyRecord.getDefaultInstance();
 
-  CopyDetector(Path consensusDirectory) {
+  CopyDetector(Path consensusDirectory, List<Path> generationFiles, VolumeIdentity volumes) {
+    this.generationFiles = new GenerationFiles(generationFiles);
+    this.volumes = volumes;
     markers = new MarkerFiles(consensusDirectory);
   }
 
@@ -91,20 +101,32 @@ public final class CopyDetector {
   /** Call it after each opening, before any replica uses {@code openedLog}. */
   synchronized void attachLog(SharedLog openedLog) {
     CopyRecord stored = readRecord(openedLog);
+    long externalGeneration = log == null ? generationFiles.readHighestGeneration() : 0;
+    boolean isSnapshot =
+        stored.hasMarker()
+            && (stored.getGeneration() < externalGeneration || isOnAnotherVolume(stored));
+    generation = Longs.max(generation, stored.getGeneration(), externalGeneration);
     if (stored.equals(CopyRecord.getDefaultInstance())) {
       stored = inheritedRecord;
     }
-    if (hasOriginalMarker(stored)) {
+    if (!isSnapshot && hasOriginalMarker(stored)) {
       record = stored;
     } else {
       LOG.warn(
-          "The Raft log of directory={} is a copy. Its replicas count as possibly old until they have caught up",
+          "The Raft log of directory={} is a copy or a snapshot. Its replicas count as possibly old until they have caught up",
           markers.directory());
       record = CopyRecord.newBuilder().setIsCopy(true).build();
     }
     log = openedLog;
     renewedSequenceNumber = -1;
     renewMarker();
+  }
+
+  private boolean isOnAnotherVolume(CopyRecord stored) {
+    String volumeId = volumes.readId(markers.directory());
+    return !volumeId.isEmpty()
+        && !stored.getVolumeId().isEmpty()
+        && !volumeId.equals(stored.getVolumeId());
   }
 
   /**
@@ -142,7 +164,12 @@ public final class CopyDetector {
       // Both markers exist during the write, so the log names an original after any crash.
       long sequenceNumber = current.call(RocksDB::getLatestSequenceNumber);
       writeRecord(
-          current, record.toBuilder().setMarker(markers.createMarker(record.getIsCopy())).build());
+          current,
+          record.toBuilder()
+              .setMarker(markers.createMarker(record.getIsCopy()))
+              .setGeneration(++generation)
+              .setVolumeId(volumes.readId(markers.directory()))
+              .build());
       try {
         if (hasOriginal) {
           markers.invalidateMarker(previous);
@@ -150,6 +177,7 @@ public final class CopyDetector {
       } finally {
         markers.deleteMarkersExcept(record.getMarker());
       }
+      generationFiles.writeGeneration(generation);
       renewedSequenceNumber = sequenceNumber + 1;
       hasRenewalFailed = false;
     } catch (IOException | UncheckedIOException e) {

@@ -47,13 +47,17 @@ final class LogOpener implements AutoCloseable {
   private boolean hasRescueCopy;
 
   LogOpener(
-      LogLocation location, Optional<LogOwner> owner, Options options, IoErrorTimer ioErrorTimer) {
+      LogLocation location,
+      Optional<LogOwner> owner,
+      Options options,
+      IoErrorTimer ioErrorTimer,
+      CopyDetector copyDetector) {
     this.location = location;
     this.owner = owner;
     this.options = options;
     this.ioErrorTimer = ioErrorTimer;
     consensusDirectory = location.consensusDirectory();
-    copyDetector = new CopyDetector(consensusDirectory);
+    this.copyDetector = copyDetector;
     consensusIdentity = PathIdentity.trackOncePresent(consensusDirectory);
     identityFile =
         Optional.of(consensusDirectory.resolveSibling(IdentityFiles.IDENTITY_FILE_NAME))

@@ -42,18 +42,39 @@ public final class NodeDisk implements AutoCloseable {
 
   /** Changes no file. */
   public NodeDisk(Path directory, ConsensusSettings settings) {
-    this(directory, settings, Optional.empty());
+    this(directory, settings, Optional.empty(), List.of());
   }
 
-  /** With {@code owner}, a log on another device is marked for {@link #eraseOrphanedEntries}. */
-  public NodeDisk(Path directory, ConsensusSettings settings, Optional<LogOwner> owner) {
+  /**
+   * With {@code owner}, a log on another device is marked for {@link #eraseOrphanedEntries}.
+   *
+   * @param generationFiles files on other devices, by which a rollback of this one is detected
+   */
+  public NodeDisk(
+      Path directory,
+      ConsensusSettings settings,
+      Optional<LogOwner> owner,
+      List<Path> generationFiles) {
+    this(
+        directory,
+        settings,
+        owner,
+        new CopyDetector(directory, generationFiles, VolumeIdentity.HOST));
+  }
+
+  NodeDisk(
+      Path directory,
+      ConsensusSettings settings,
+      Optional<LogOwner> owner,
+      CopyDetector copyDetector) {
     this.owner = owner;
     this.directory = directory;
     resources = new RocksResources(settings);
     spareFile = new SpareFile(directory.resolve("spare"));
     logLocation = new LogLocation(directory, settings.logDirectory());
     ioErrorTimer = new IoErrorTimer(settings.electionTimeout());
-    logOpener = new LogOpener(logLocation, owner, resources.getLogOptions(), ioErrorTimer);
+    logOpener =
+        new LogOpener(logLocation, owner, resources.getLogOptions(), ioErrorTimer, copyDetector);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.homeward.consensus.membership;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.common.Scheduler;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.Leadership;
@@ -77,6 +78,7 @@ public final class GroupFinder {
           .whenComplete(
               (delay, failure) -> {
                 if (failure != null) {
+                  UnexpectedFailures.report(failure);
                   LOG.debug("Group {} is not found yet", peers.groupId(), failure);
                   leaderReport = null;
                 }

@@ -2,6 +2,7 @@ package io.homeward.consensus.membership;
 
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.consensus.jraft.RaftNode;
 import io.homeward.consensus.membership.MembershipPlanner.AddVoter;
 import io.homeward.consensus.membership.MembershipPlanner.Change;
@@ -147,6 +148,7 @@ public final class MembershipReconciler {
                 reconcile();
                 return;
               }
+              UnexpectedFailures.report(failure);
               LOG.info("Group {} will retry a membership change: {}", groupId, failure.toString());
               if (change instanceof AddVoter(var member)) {
                 // It may have died, and must not keep the other joiners waiting.

@@ -1,10 +1,11 @@
 package io.homeward.consensus.raft;
 
-import static com.google.common.base.Preconditions.checkState;
+import static io.homeward.common.NotReadyException.checkReady;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.consensus.disk.BufferedRows;
 import io.homeward.consensus.disk.GroupLog;
 import io.homeward.consensus.jraft.RaftNode;
@@ -147,7 +148,7 @@ final class ErasureCycle {
                     host.runBlocking(
                         () -> {
                           LogEntry first = log.findFirstEntry();
-                          checkState(
+                          checkReady(
                               first == null || first.getId().getIndex() > index,
                               "The log still has entries up to index=%s",
                               index);
@@ -173,6 +174,7 @@ final class ErasureCycle {
                 nextStep = successor;
                 stepEndIndex = getAppliedIndex();
               } else {
+                UnexpectedFailures.report(failure);
                 LOG.debug("Group {} will repeat a step of its erasure", context.groupId(), failure);
               }
             });

@@ -47,6 +47,7 @@ public final class RaftHost implements GroupHost, AutoCloseable {
   /**
    * Returns at once, and opens {@code directory} in the background.
    *
+   * @param generationFiles files on other devices, by which a rollback of this one is detected
    * @param rpcClient its scheduler sends and receives the Raft messages of all groups
    * @param onFatalError is told when a replica has stopped after a state machine exception, or on a
    *     newer format. Only a restart of the process brings the replica back.
@@ -55,6 +56,7 @@ public final class RaftHost implements GroupHost, AutoCloseable {
       String clusterId,
       int nodeId,
       Path directory,
+      List<Path> generationFiles,
       ConsensusSettings settings,
       RpcClient rpcClient,
       RpcServer rpcServer,
@@ -78,7 +80,7 @@ public final class RaftHost implements GroupHost, AutoCloseable {
     context
         .runBlocking(
             () -> {
-              var nodeDisk = new NodeDisk(directory, settings, Optional.of(owner));
+              var nodeDisk = new NodeDisk(directory, settings, Optional.of(owner), generationFiles);
               nodeDisk.finishErasures();
               disk.complete(nodeDisk);
             })

@@ -193,6 +193,7 @@ class LogLocationTest {
             defaults.blockCacheBytes(),
             defaults.writeBufferBytes(),
             logDirectory),
-        owner);
+        owner,
+        List.of());
   }
 }

@@ -79,7 +79,16 @@ final class LoopbackNetwork {
     var client = new PartitionedClient(nodeId, rpc.getClient(consensusLoop.getScheduler(0)));
     var host =
         new RaftHost(
-            "cluster", nodeId, directory, settings, client, rpc, logThread, meters, onFatalError);
+            "cluster",
+            nodeId,
+            directory,
+            List.of(),
+            settings,
+            client,
+            rpc,
+            logThread,
+            meters,
+            onFatalError);
     return new Node(nodeId, loops, consensusLoop, logLoop, rpc, host);
   }
 

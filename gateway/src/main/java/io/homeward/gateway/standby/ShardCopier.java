@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.common.load.SharedWindow;
 import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.protocol.cluster.Bucket;
@@ -122,6 +123,7 @@ final class ShardCopier implements Cancellable {
     if (!isCancelled && !isReading && waitingTaskCount < getPageRowCount()) {
       isReading = true;
       readPage()
+          .whenComplete((_, failure) -> UnexpectedFailures.report(failure))
           .whenComplete(
               (hasMore, failure) ->
                   scheduler.schedule(
@@ -238,6 +240,7 @@ final class ShardCopier implements Cancellable {
         .thenCompose(_ -> transfer.copyBytes(standby, row, task.locations()))
         .whenComplete(
             (_, failure) -> {
+              UnexpectedFailures.report(failure);
               boolean hasFailed = failure != null && !AwaitedTransfer.isObsolete(failure);
               if (hasFailed) {
                 LOG.debug(

@@ -1,10 +1,11 @@
 package io.homeward.relocation.interim;
 
-import static com.google.common.base.Preconditions.checkState;
+import static io.homeward.common.NotReadyException.checkReady;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Lists;
 import io.homeward.common.Futures;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.PlacementRecord;
 import io.homeward.protocol.extents.PlacementRecordList;
@@ -100,6 +101,7 @@ public final class PendingPlacements {
           (isLoaded ? dropObsoleteRecords().thenCompose(_ -> saveChanges()) : loadRecords())
               .exceptionally(
                   failure -> {
+                    UnexpectedFailures.report(failure);
                     LOG.debug("The maintenance of pending placements will be retried", failure);
                     return null;
                   });
@@ -156,7 +158,7 @@ public final class PendingPlacements {
     return (isLoaded ? completedFuture(null) : maintenance)
         .thenApply(
             _ -> {
-              checkState(isLoaded, "nodeId=%s cannot load its pending placements", nodeId);
+              checkReady(isLoaded, "nodeId=%s cannot load its pending placements", nodeId);
               CatalogResponse.Builder response = CatalogResponse.newBuilder();
               extentIds.stream()
                   .flatMap(id -> findRecord(id).stream())

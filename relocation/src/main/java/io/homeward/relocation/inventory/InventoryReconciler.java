@@ -7,6 +7,7 @@ import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.erasure.EraseReplicasResponse;
@@ -187,6 +188,7 @@ public final class InventoryReconciler {
                 schedule.checkedNanos = startNanos;
                 scheduleNext(schedule);
               } else {
+                UnexpectedFailures.report(failure);
                 LOG.debug("The inventory of shardId={} will be retried", shardId, failure);
               }
             });

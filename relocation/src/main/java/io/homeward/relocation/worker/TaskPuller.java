@@ -1,6 +1,7 @@
 package io.homeward.relocation.worker;
 
 import io.homeward.common.Scheduler;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.protocol.extents.AcquireTask;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
@@ -84,7 +85,8 @@ final class TaskPuller {
         .callCatalog(shardId, CatalogRequest.newBuilder().setAcquireTask(acquire).build())
         .thenAccept(response -> handleResponse(shardId, response, isBusy))
         .whenComplete(
-            (_, _) -> {
+            (_, failure) -> {
+              UnexpectedFailures.report(failure);
               if (isProbing) {
                 scheduler.schedule(PROBE_INTERVAL, this::resume);
               } else {

@@ -6,6 +6,7 @@ import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.consensus.ConsensusException;
 import io.homeward.consensus.Leadership;
+import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ShardLeader;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
@@ -113,6 +114,7 @@ public final class LeaderRelay {
     final ShardRequest request;
     final CompletableFuture<Envelope<ShardResponse>> response = new CompletableFuture<>();
     final Cancellable timer;
+    int copyCount;
 
     WaitingRequest(ShardRequest request) {
       this.request = request;
@@ -123,6 +125,7 @@ public final class LeaderRelay {
       Leadership leadership = getLeadership.get();
       int leaderNodeId = leadership.leaderNodeId();
       if (leadership.isLeader()) {
+        copyCount++;
         serveLocally.apply(request).whenComplete((answer, _) -> handleAnswer(answer));
       } else if (leaderNodeId != Leadership.NO_LEADER && leaderNodeId != nodeId) {
         forward(leaderNodeId);
@@ -134,6 +137,7 @@ public final class LeaderRelay {
         finish(NO_ANSWER);
         return;
       }
+      copyCount++;
       var forwarded = Envelope.of(request.toBuilder().setIsForwarded(true).build());
       rpcClient
           .callWithPayload(leaderNodeId, IndexMethods.CALL_SHARD, forwarded, FORWARD_OPTIONS)
@@ -143,7 +147,14 @@ public final class LeaderRelay {
     /** Without a leader's answer the request waits for the next change of leadership. */
     private void handleAnswer(@Nullable Envelope<ShardResponse> answer) {
       if (answer != null && (answer.message().hasLeader() || answer.message().getIsOverloaded())) {
-        finish(answer);
+        // Such a refusal may be unlogged, so another copy can still commit. A gateway allows for
+        // that once it has sent a second copy itself, which an answer without a result causes.
+        boolean isProvisional =
+            copyCount > 1
+                && answer.message().getCommandResult().getStatus()
+                    == IndexStatus.INDEX_STATUS_SESSION_FENCED;
+        finish(
+            isProvisional ? Envelope.of(answer.message().toBuilder().clearKind().build()) : answer);
       }
     }
 

@@ -19,6 +19,7 @@ import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.Tag;
+import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.api.IndexQueue;
@@ -130,6 +131,40 @@ class AbandonedWriteTest {
     assertThat(
             scheduler.await(nearby.index.listParts(BUCKET, request.build())).getParts(0).getMd5())
         .isEqualTo(hash("new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completionOrAbortOnTheLinkDoesNotOvertakeLaterPart(boolean isAbort) {
+    String uploadId = createUpload();
+    scheduler.await(startPart(nearby, BUCKET, uploadId, 1, "first"));
+    scheduler.runFor(Duration.ofSeconds(1));
+    var completion = UploadCompletion.newBuilder().setUploadId(uploadId);
+    completion.addPartsBuilder().setPartNumber(1).setMd5(hash("first"));
+    CompletableFuture<?> abandoned =
+        isAbort
+            ? distant.index.abortUpload(distant.sessionId, connection, "key", uploadId)
+            : distant.index.completeUpload(
+                distant.sessionId, connection, "key", completion.build());
+    disconnect();
+    scheduler.await(startPart(nearby, BUCKET, uploadId, 2, "second"));
+
+    cluster.assertStatus(abandoned, INDEX_STATUS_EXPIRED);
+    var request =
+        ListPartsRequest.newBuilder().setKey("key").setUploadId(uploadId).setMaxPartCount(2);
+    assertThat(scheduler.await(nearby.index.listParts(BUCKET, request.build())).getPartsList())
+        .hasSize(2);
+  }
+
+  @Test
+  void abortsAnUploadInOneRoundTripRightAfterItsPart() {
+    String uploadId = createUpload();
+    scheduler.await(startPart(distant, BUCKET, uploadId, 1, "first"));
+    long startNanos = scheduler.getNanoTime();
+
+    scheduler.await(distant.index.abortUpload(distant.sessionId, BUCKET, "key", uploadId));
+
+    assertThat(scheduler.getNanoTime() - startNanos).isLessThan(ONE_ROUND_TRIP.toNanos());
   }
 
   @Test

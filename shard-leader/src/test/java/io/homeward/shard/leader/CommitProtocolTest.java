@@ -270,6 +270,38 @@ class CommitProtocolTest {
   }
 
   @Test
+  void reportsEndedSessionOnlyAfterTheDeadlineWhileAFollowersOtherCopyIsUnanswered() {
+    client.put("key", "first");
+    scheduler.await(client.router.fenceSession(shardId, client.sessionId));
+    List<Integer> followerIds =
+        HOME_NODE_IDS.stream()
+            .filter(id -> id != cluster.consensus.getLeaderNodeId(shardId))
+            .toList();
+    cluster.consensus.electLeader(shardId, followerIds.getFirst());
+    var forwardedCount = new AtomicInteger();
+    cluster.network.setDropFilter(
+        message -> {
+          boolean isFirstForwardedCopy =
+              message.body() instanceof ShardRequest request
+                  && request.getIsForwarded()
+                  && request.getCommand().hasWrite()
+                  && forwardedCount.getAndIncrement() == 0;
+          if (isFirstForwardedCopy) {
+            scheduler.execute(() -> cluster.consensus.electLeader(shardId, followerIds.getLast()));
+          }
+          return isFirstForwardedCopy;
+        });
+    long startNanos = scheduler.getNanoTime();
+
+    cluster.assertStatus(
+        client.startPut(client.createPut("key", "value")).answer(), INDEX_STATUS_SESSION_FENCED);
+
+    assertThat(forwardedCount).hasValueGreaterThan(1);
+    assertThat(Duration.ofNanos(scheduler.getNanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Deadlines.INDEX_REQUEST);
+  }
+
+  @Test
   void refusedWriteNeverOvertakesLaterWrite() {
     SimulatedIndex.Client other = cluster.new Client(7);
     cluster.network.setDelay(

@@ -413,4 +413,8 @@ final class ReplicaStore {
     }
     return unwrittenBytes;
   }
+
+  boolean hasDiskFault() {
+    return !disk.listFaults().isEmpty();
+  }
 }

@@ -320,6 +320,7 @@ public final class StorageNode implements AutoCloseable {
     return verified.thenApply(
         _ ->
             InspectReplicasResponse.newBuilder()
+                .setHasDiskFault(request.getReportsDiskFault() && store.hasDiskFault())
                 .addAllReplicas(replicas.stream().map(this::describeReplica).toList())
                 .build());
   }

@@ -4,6 +4,7 @@ import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.shard.client.routing.IndexRouter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,7 @@ public final class MapDrivenTask implements Cancellable {
         .whenComplete(
             (hasMore, failure) -> {
               if (failure != null) {
+                UnexpectedFailures.report(failure);
                 LOG.debug("A step with mapVersion={} failed", snapshot.getVersion(), failure);
                 scheduler.schedule(RETRY_DELAY, this::runStep);
               } else if (hasMore || view.getSnapshot().getVersion() != snapshot.getVersion()) {

@@ -18,6 +18,7 @@ import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.state.catalog.CatalogReader;
 import io.homeward.shard.state.catalog.ExtentFlag;
 import io.homeward.storage.Placements;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -227,6 +228,7 @@ final class CatalogQueries {
         .forEach(replica -> lostReplicaNodeIds.add(replica.getNodeId()));
     Set<Long> lostExtentIds = lostRows.stream().map(ExtentRows::getId).collect(toSet());
     Map<Long, ExtentRow> rowsById = new HashMap<>();
+    List<ExtentRow> prefixCandidates = new ArrayList<>(lostRows);
     long unexaminedCount = 0;
     for (Map.Entry<Integer, UsageRow> node : statistics.getNodesMap().entrySet()) {
       if (nodes.isGone(node.getKey())) {
@@ -240,7 +242,10 @@ final class CatalogQueries {
                 .stream()
                 .filter(key -> !lostExtentIds.contains(key.getExtentId()))
                 .toList();
-        catalog.findExtents(keys.stream().map(ReplicaKey::getExtentId).toList()).stream()
+        List<ExtentRow> rows =
+            catalog.findExtents(keys.stream().map(ReplicaKey::getExtentId).toList());
+        prefixCandidates.addAll(rows);
+        rows.stream()
             .filter(row -> ExtentRows.hasReadableBytes(row) && hasReplicaOn(row, node.getKey()))
             .forEach(row -> rowsById.put(ExtentRows.getId(row), row));
         unexaminedCount += node.getValue().getCount() - lostCount - keys.size();
@@ -248,12 +253,42 @@ final class CatalogQueries {
     }
     long undamagedCount =
         rowsById.values().stream().filter(row -> row.getDamagedReplicaIdsCount() == 0).count();
+    // No index has damaged prefixes, but only the extents that precede a backlog are streamed.
+    catalog
+        .getPendingUsageByRegion()
+        .keySet()
+        .forEach(
+            region ->
+                prefixCandidates.addAll(
+                    catalog.listOldestPendingExtents(region, OLDEST_EXTENT_COUNT)));
+    long prefixCount =
+        prefixCandidates.stream()
+            .filter(row -> !rowsById.containsKey(ExtentRows.getId(row)))
+            .filter(row -> ExtentRows.isLost(row) || row.getDamagedReplicaIdsCount() == 0)
+            .filter(this::hasDegradedPrefix)
+            .map(ExtentRows::getId)
+            .distinct()
+            .count();
     statistics
         .setUnderReplicatedExtentCount(
-            undamagedCount + unexaminedCount + catalog.countFlaggedExtents(ExtentFlag.DAMAGED))
+            prefixCount
+                + undamagedCount
+                + unexaminedCount
+                + catalog.countFlaggedExtents(ExtentFlag.DAMAGED))
         .setIsSampled(unexaminedCount > 0)
         .setUnavailableExtentCount(
             rowsById.values().stream().filter(row -> nodes.countSpareReplicas(row) < 0).count());
+  }
+
+  /** Returns whether the extent's first bytes are home, and need a repair that is possible. */
+  private boolean hasDegradedPrefix(ExtentRow row) {
+    if (!ExtentRows.hasLiveBytes(row) || !row.getLocation().hasHomePrefix()) {
+      return false;
+    }
+    ExtentRow prefix = ExtentRows.createHomePrefixRow(row);
+    return nodes.countSpareReplicas(prefix) >= 0
+        && !ExtentRows.getPlacement(prefix).getReplicasList().stream()
+            .allMatch(replica -> nodes.isIntact(prefix, replica));
   }
 
   private static boolean hasReplicaOn(ExtentRow row, int nodeId) {

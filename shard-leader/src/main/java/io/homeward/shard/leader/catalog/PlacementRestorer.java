@@ -3,6 +3,7 @@ package io.homeward.shard.leader.catalog;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Futures;
 import io.homeward.consensus.ReadSize;
 import io.homeward.protocol.extents.CatalogCommand;
@@ -11,12 +12,18 @@ import io.homeward.protocol.extents.ExtentRow;
 import io.homeward.protocol.extents.PlacementRecord;
 import io.homeward.protocol.extents.RestorePlacement;
 import io.homeward.protocol.storage.ExtentLocation;
+import io.homeward.protocol.storage.InspectReplicasRequest;
 import io.homeward.protocol.storage.Placement;
 import io.homeward.protocol.storage.Replica;
 import io.homeward.protocol.storage.ReplicaKey;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.TrafficClass;
+import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.storage.Placements;
-import io.homeward.storage.StorageClient;
+import io.homeward.storage.StorageMethods;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -28,6 +35,8 @@ import org.slf4j.LoggerFactory;
  */
 final class PlacementRestorer {
   private static final Logger LOG = LoggerFactory.getLogger(PlacementRestorer.class);
+  private static final CallOptions INSPECTION_OPTIONS =
+      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(10));
 
   private enum ReplicaState {
     INTACT,
@@ -54,12 +63,12 @@ final class PlacementRestorer {
 
   private final CatalogLog log;
   private final ClusterView view;
-  private final StorageClient storage;
+  private final RpcClient rpc;
 
   PlacementRestorer(LeaderEnvironment environment, CatalogLog log) {
     this.log = log;
     view = environment.view();
-    storage = new StorageClient(environment.rpc());
+    rpc = environment.rpc();
   }
 
   /** Returns whether the replicas of {@code record} must be kept. */
@@ -125,14 +134,23 @@ final class PlacementRestorer {
     }
     long requiredLength = Placements.getRequiredLength(location.getPlacement(), replica, length);
     ReplicaKey key = Placements.createKey(location.getExtentId(), replica.getReplicaId());
-    return storage
-        .inspectReplicas(replica.getNodeId(), List.of(key), /* verify= */ false)
+    // Nothing would keep such a replica if its disk returned after the restore.
+    boolean needsItsDisk =
+        view.getSnapshot().featureVersion() >= FeatureVersion.V5
+            && !ExtentIds.predatesResume(
+                replica.getReplicaId(), log.getLocalState().getNextNumber());
+    var request =
+        InspectReplicasRequest.newBuilder().addKeys(key).setReportsDiskFault(needsItsDisk);
+    return rpc.call(
+            replica.getNodeId(), StorageMethods.INSPECT, request.build(), INSPECTION_OPTIONS)
         .thenApply(
-            found ->
-                found.stream()
-                        .anyMatch(info -> !info.getCorrupt() && info.getLength() >= requiredLength)
-                    ? ReplicaState.INTACT
-                    : ReplicaState.DEFECTIVE)
+            response -> {
+              if (response.getReplicasList().stream()
+                  .anyMatch(info -> !info.getCorrupt() && info.getLength() >= requiredLength)) {
+                return ReplicaState.INTACT;
+              }
+              return response.getHasDiskFault() ? ReplicaState.UNKNOWN : ReplicaState.DEFECTIVE;
+            })
         .exceptionally(_ -> ReplicaState.UNKNOWN);
   }
 }

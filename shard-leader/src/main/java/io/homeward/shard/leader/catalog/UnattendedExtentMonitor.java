@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.homeward.common.Futures;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.consensus.ReadSize;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.ExtentRow;
@@ -90,6 +91,7 @@ final class UnattendedExtentMonitor {
               .whenComplete(
                   (_, failure) -> {
                     dueNanos = environment.getNanoTime() + ROUND_INTERVAL.toNanos();
+                    UnexpectedFailures.report(failure);
                     if (failure != null && !log.isClosed()) {
                       LOG.info(
                           "The inspection of open extents will be retried: {}", failure.toString());

@@ -9,6 +9,7 @@ import com.google.common.collect.TreeRangeSet;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.store.KeyValueReader;
@@ -182,6 +183,7 @@ final class EventDelivery implements Cancellable {
                   .thenCompose(this::readEvents)
                   .whenComplete(
                       (events, failure) -> {
+                        UnexpectedFailures.report(failure);
                         reservation.sendEvents(failure == null ? events : List.of());
                         scheduler.schedule(
                             failure == null ? Duration.ZERO : MIN_RETRY_DELAY, this::finishRead);

@@ -10,6 +10,7 @@ import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.common.Units;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
@@ -96,6 +97,7 @@ final class SubscriptionMaintenance implements Cancellable {
     if ((hasDiscardedRows(subscription) || canContinueBackfill(subscription))
         && pagingIds.add(id)) {
       logPage(subscription)
+          .whenComplete((_, failure) -> UnexpectedFailures.report(failure))
           .whenComplete((_, _) -> scheduler.schedule(PAGE_INTERVAL, () -> finishPage(id)));
     }
   }
@@ -156,6 +158,7 @@ final class SubscriptionMaintenance implements Cancellable {
         subscriptions.stream().filter(each -> !mayBeAbandoned(each)).toList();
     CompletableFuture.allOf(
             detachLargest(detachable), detachOverdue(detachable), removeOrphans(subscriptions))
+        .whenComplete((_, failure) -> UnexpectedFailures.report(failure))
         .whenComplete((_, _) -> scheduler.schedule(CHECK_INTERVAL, this::checkSubscriptions));
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Comparators;
 import io.homeward.cluster.view.DiskUsage;
 import io.homeward.common.Futures;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.consensus.ReadSize;
 import io.homeward.protocol.erasure.EraseIndexFilesRequest;
 import io.homeward.protocol.extents.ExtentRow;
@@ -110,6 +111,7 @@ public final class CiphertextScanner {
                     .thenApply(_ -> page.lastExtentId()))
         .whenComplete(
             (lastExtentId, failure) -> {
+              UnexpectedFailures.report(failure);
               if (failure != null || lastExtentId == 0 || log.isClosed()) {
                 endPass(failure == null);
               } else {

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.shard.leader.outbox.Outbox.Batch;
 import java.time.Duration;
 import java.util.Optional;
@@ -144,6 +145,7 @@ public final class OutboxDelivery<B> implements Cancellable {
                 onSuccess.accept(result);
                 return;
               }
+              UnexpectedFailures.report(failure);
               LOG.debug("A call of outbox={} failed", outbox, Futures.unwrap(failure));
               onFailure.run();
             },

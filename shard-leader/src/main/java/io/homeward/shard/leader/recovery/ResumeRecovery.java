@@ -7,6 +7,7 @@ import io.homeward.cluster.view.HomeNumbers;
 import io.homeward.cluster.view.MapSpread;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.Terms;
 import io.homeward.protocol.cluster.Shard;
@@ -249,6 +250,7 @@ public final class ResumeRecovery implements Cancellable {
               if (failure == null && isDone) {
                 done.complete(null);
               } else if (!isCancelled) {
+                UnexpectedFailures.report(failure);
                 LOG.debug("The recovery of shardId={} waits", shard.getId(), failure);
                 loop.router().getScheduler().schedule(RETRY_DELAY, () -> runStep(step, done));
               }

@@ -5,6 +5,7 @@ import static io.homeward.shard.client.ExtentCatalogClient.RENEWAL_INTERVAL;
 
 import com.google.common.collect.Comparators;
 import io.homeward.common.Futures;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.CatalogResponse.Status;
@@ -168,6 +169,7 @@ public final class SessionManager {
         .recover(sessionId)
         .whenComplete(
             (_, failure) -> {
+              UnexpectedFailures.report(failure);
               runningRecoveryCount--;
               if (failure != null && !log.isClosed()) {
                 LOG.info(

@@ -3,6 +3,7 @@ package io.homeward.shard.leader.task;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.consensus.ReadSize;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.ExtentIdList;
@@ -77,6 +78,7 @@ public final class ErasureScanner {
         .thenCompose(this::handlePage)
         .whenComplete(
             (_, failure) -> {
+              UnexpectedFailures.report(failure);
               isBusy = failure == null && cursor != null && !log.isClosed();
               if (isBusy) {
                 environment.getScheduler().execute(this::runStep);

@@ -2,6 +2,7 @@ package io.homeward.shard.leader.task;
 
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentRow;
@@ -100,6 +101,7 @@ public final class LeaseManager {
     log.propose(CatalogCommand.newBuilder().setRevokeLease(lease))
         .whenComplete(
             (_, failure) -> {
+              UnexpectedFailures.report(failure);
               if (failure != null && !log.isClosed()) {
                 log.getLocalState().findExtent(extentId).ifPresent(this::track);
               }

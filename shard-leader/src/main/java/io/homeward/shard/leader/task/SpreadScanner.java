@@ -2,6 +2,7 @@ package io.homeward.shard.leader.task;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FailureDomains;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.consensus.ReadSize;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeState;
@@ -74,6 +75,7 @@ public final class SpreadScanner {
         .whenComplete(
             (_, failure) -> {
               isReading = false;
+              UnexpectedFailures.report(failure);
               needsPass |= failure != null;
             });
   }

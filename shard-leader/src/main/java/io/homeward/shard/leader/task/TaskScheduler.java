@@ -2,6 +2,7 @@ package io.homeward.shard.leader.task;
 
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.protocol.extents.CatalogCommand;
 import io.homeward.protocol.extents.CatalogResponse;
 import io.homeward.protocol.extents.ExtentRow;
@@ -372,7 +373,8 @@ public final class TaskScheduler {
     proposedExtentIds.add(extentId);
     return log.propose(command)
         .whenComplete(
-            (_, _) -> {
+            (_, failure) -> {
+              UnexpectedFailures.report(failure);
               proposedExtentIds.remove(extentId);
               queue.defer(extentId, environment.getNanoTime());
             });

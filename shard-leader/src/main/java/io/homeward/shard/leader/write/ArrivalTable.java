@@ -46,7 +46,9 @@ public final class ArrivalTable {
 
   /** Records a write that another term's leader has logged. */
   public void recordWrite(Write write) {
-    recordArrival(WriteTargets.hashTargets(write), new WriteId(write));
+    var id = new WriteId(write);
+    recordArrival(WriteTargets.hashTargets(write), id);
+    recordArrival(WriteTargets.hashSharedTargets(write), id);
   }
 
   /** Records that any target may just have been written, as in a snapshot. */
@@ -54,7 +56,7 @@ public final class ArrivalTable {
     incompleteNanos = scheduler.getNanoTime() - originNanos;
   }
 
-  /** Returns a time below every result of {@link #recordArrival}. */
+  /** Returns a time below every arrival. */
   long getUnknownNanos() {
     return originNanos - 1;
   }
@@ -64,6 +66,9 @@ public final class ArrivalTable {
    * that are known to have begun before the write {@code id} was first sent.
    */
   long recordArrival(long[] targets, WriteId id) {
+    if (targets.length == 0) {
+      return getUnknownNanos();
+    }
     long elapsedNanos = scheduler.getNanoTime() - originNanos;
     long latestNanos = incompleteNanos;
     for (long target : targets) {

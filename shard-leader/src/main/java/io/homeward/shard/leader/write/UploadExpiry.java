@@ -6,6 +6,7 @@ import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.common.UnexpectedFailures;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.protocol.erasure.ErasureResult;
@@ -143,7 +144,8 @@ public final class UploadExpiry implements Cancellable {
     findSnapshot(page)
         .thenCompose(snapshot -> expireUploads(page, snapshot, /* isErasing= */ false))
         .whenComplete(
-            (_, _) -> {
+            (_, failure) -> {
+              UnexpectedFailures.report(failure);
               long endNanos = scheduler.getNanoTime();
               scheduler.schedule(
                   PAGE_INTERVAL, isLastPage ? () -> scheduleRotation(endNanos) : this::expirePage);

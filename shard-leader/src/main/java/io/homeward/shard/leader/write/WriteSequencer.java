@@ -3,6 +3,7 @@ package io.homeward.shard.leader.write;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ConsensusException;
@@ -110,6 +111,11 @@ final class WriteSequencer {
         queued == null ? arrivals.recordArrival(targets, id) : queued.predecessorNanos;
     boolean isChecked = connectedNanos.orElse(predecessorNanos) - predecessorNanos >= 0;
     if (queued == null) {
+      long[] sharedTargets = WriteTargets.hashSharedTargets(write);
+      arrivals.recordArrival(sharedTargets, id);
+      if (hasQueue(sharedTargets)) {
+        targets = Longs.concat(targets, sharedTargets);
+      }
       // No gateway waits for a late copy of a decided write, so nobody would send its check.
       if (isChecked ? !hasQueue(targets) : hasResult.test(write)) {
         return logWrite.apply(write).thenApply(WriteSequencer::createResponse);

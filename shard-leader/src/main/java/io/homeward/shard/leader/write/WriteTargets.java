@@ -4,8 +4,8 @@ import io.homeward.protocol.index.DeleteObject;
 import io.homeward.protocol.index.Write;
 
 /**
- * Hashes what a write replaces: keys with their versions and tags, or one part of an upload. Two
- * targets with the same hash only cost a round trip.
+ * Hashes what a write replaces: keys with their versions and tags, an upload, or one of its parts.
+ * Two targets with the same hash only cost a round trip.
  */
 final class WriteTargets {
   private static final long[] NONE = {};
@@ -22,7 +22,12 @@ final class WriteTargets {
               ? new long[] {hashName(bucketId, write.getPutObject().getKey())}
               : NONE;
       case PUT_TAGS -> new long[] {hashName(bucketId, write.getPutTags().getKey())};
-      case COMPLETE_UPLOAD -> new long[] {hashName(bucketId, write.getCompleteUpload().getKey())};
+      case COMPLETE_UPLOAD ->
+          new long[] {
+            hashName(bucketId, write.getCompleteUpload().getKey()),
+            hashName(bucketId, write.getCompleteUpload().getCompletion().getUploadId())
+          };
+      case ABORT_UPLOAD -> new long[] {hashName(bucketId, write.getAbortUpload().getUploadId())};
       case DELETE_OBJECTS ->
           write.getDeleteObjects().getObjectsList().stream()
               .map(DeleteObject::getKey)
@@ -35,8 +40,18 @@ final class WriteTargets {
                 hashName(bucketId, write.getPutPart().getUploadId()),
                 write.getPutPart().getPart().getPartNumber())
           };
-      case CREATE_UPLOAD, ABORT_UPLOAD, IS_NOT_DURABLE, MUTATION_NOT_SET -> NONE;
+      case CREATE_UPLOAD, IS_NOT_DURABLE, MUTATION_NOT_SET -> NONE;
     };
+  }
+
+  /**
+   * Hashes the upload of a part. A part is ordered against that upload's completion and abort, but
+   * not against its other parts.
+   */
+  static long[] hashSharedTargets(Write write) {
+    return write.hasPutPart()
+        ? new long[] {hashName(write.getBucketId(), write.getPutPart().getUploadId())}
+        : NONE;
   }
 
   /** {@link String#hashCode} is equal for many names that differ only in two adjacent letters. */

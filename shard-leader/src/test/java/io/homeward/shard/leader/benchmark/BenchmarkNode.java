@@ -74,6 +74,7 @@ final class BenchmarkNode implements AutoCloseable {
             "cluster",
             nodeId,
             directory.resolve("node" + nodeId),
+            List.of(),
             ConsensusSettings.DEFAULTS,
             rpc.getClient(consensusLoop.getScheduler(0)),
             rpc,
