@@ -8,7 +8,7 @@
 
 **Fix.** While the bucket has a former primary, each delete that adds no marker leaves a tombstone: a hash of the key and version. So does one that finds nothing, since only the former primary may have
 that version. `lost-writes` calls it `SUPERSEDED`. The shard's leader deletes the tombstones after `resync` or `standby remove`.
-An expiry leaves none, because it must not hide a newer lost write, and the same rule removes what is recovered.
+So does [an expiry](expiry-let-recover-revive-keys.md).
 
 **Cost.** 33 bytes for each such delete until then. The hash can confirm a guess at an erased name meanwhile, which the frozen former primary may still have in full. A failover below feature version 5 has no tombstones.
 

@@ -15,12 +15,13 @@ import io.homeward.protocol.index.DeleteObjects;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.StandbyCommand;
 import io.homeward.protocol.index.TombstoneKeys;
+import io.homeward.protocol.object.ObjectInfo;
 import java.util.Arrays;
 import java.util.Optional;
 
 /**
- * Remembers what clients delete while a former primary may have versions that the bucket lacks, so
- * that a recovery revives none. A row holds only a hash, and is deleted after the abandonment.
+ * Remembers what is deleted while a former primary may have versions that the bucket lacks, so that
+ * a recovery revives none. A row holds only a hash, and is deleted after the abandonment.
  */
 public final class DeletionTombstones {
   /** The number that stands for every null version of a key, as in a {@code VersionId}. */
@@ -53,8 +54,29 @@ public final class DeletionTombstones {
     }
   }
 
-  /** {@code number} is that of a version with an id, or {@link #NULL_VERSION}. */
+  /**
+   * A null version from since the failover has replaced every lost one. An earlier one must not
+   * hide a lost overwrite.
+   */
+  static void recordExpiry(
+      KeyValueBatch batch, long bucketId, BucketSettings settings, String key, ObjectInfo info) {
+    if (needsTombstones(settings)) {
+      boolean replacesLostVersions =
+          !info.getHasVersionId() && info.getVersion() >= settings.getMinimumNumber();
+      long number = replacesLostVersions ? NULL_VERSION : info.getVersion();
+      batch.put(createRowKey(bucketId, settings, key, number), new byte[0]);
+    }
+  }
+
+  /** Returns whether the former primary's version {@code info} must stay absent. */
   static boolean isDeleted(
+      KeyValueReader store, long bucketId, BucketSettings settings, String key, ObjectInfo info) {
+    return hasTombstone(store, bucketId, settings, key, info.getVersion())
+        || (!info.getHasVersionId() && hasTombstone(store, bucketId, settings, key, NULL_VERSION));
+  }
+
+  /** {@code number} is that of a version, or {@link #NULL_VERSION}. */
+  static boolean hasTombstone(
       KeyValueReader store, long bucketId, BucketSettings settings, String key, long number) {
     return needsTombstones(settings)
         && store.get(createRowKey(bucketId, settings, key, number)) != null;
@@ -97,7 +119,7 @@ public final class DeletionTombstones {
   }
 
   /** Only an abandonment of feature version 5 has that field. */
-  private static boolean needsTombstones(BucketSettings settings) {
+  static boolean needsTombstones(BucketSettings settings) {
     return settings.getStandby().getAbandonment().getHasDisjointNumbers();
   }
 

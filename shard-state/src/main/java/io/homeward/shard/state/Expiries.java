@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.index.ChangeCause;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.DeleteObject;
@@ -94,6 +95,16 @@ final class Expiries {
             : key.findByNumber(expiry.getVersion());
     if (row == null || !isUnchanged(key, row, expiry)) {
       return false;
+    }
+    BucketSettings bucket = settings.getSettings(batch, bucketId);
+    // The marker is not alone if the former primary has a version below it.
+    if (expiry.getKind() == ExpiryKind.EXPIRY_KIND_LONE_MARKER
+        && DeletionTombstones.needsTombstones(bucket)) {
+      return false;
+    }
+    if (expiry.getKind() != ExpiryKind.EXPIRY_KIND_CURRENT
+        || !BucketSettingsTable.isVersioned(bucket)) {
+      DeletionTombstones.recordExpiry(batch, bucketId, bucket, expiry.getKey(), row.getInfo());
     }
     if (expiry.getKind() == ExpiryKind.EXPIRY_KIND_CURRENT) {
       objects.deleteObject(

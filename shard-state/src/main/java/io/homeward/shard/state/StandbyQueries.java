@@ -162,14 +162,14 @@ final class StandbyQueries {
         found
             .setHasNewerNullVersion(
                 key.hasNullVersionAbove(version.getVersion())
-                    || DeletionTombstones.isDeleted(
+                    || DeletionTombstones.hasTombstone(
                         store,
                         bucketId,
                         settings,
                         version.getKey(),
                         DeletionTombstones.NULL_VERSION))
             .setIsDeleted(
-                DeletionTombstones.isDeleted(
+                DeletionTombstones.hasTombstone(
                     store, bucketId, settings, version.getKey(), version.getVersion()));
       }
     }

@@ -65,11 +65,7 @@ record VersionImports(StandbyVersions versions, RangeOwnership ownership) {
           && update.getVersions(0).getFirstPartIndex() == 0
           && (source.getInfo().getHasVersionId() || !key.hasNullVersionAbove(number))
           && !DeletionTombstones.isDeleted(
-              batch,
-              bucketId,
-              settings,
-              update.getKey(),
-              source.getInfo().getHasVersionId() ? number : DeletionTombstones.NULL_VERSION)) {
+              batch, bucketId, settings, update.getKey(), source.getInfo())) {
         stored = insertVersion(batch, time, key, source, objectCause);
       }
       if (stored != null) {

@@ -11,7 +11,9 @@ import io.homeward.protocol.index.ChangeRow;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.CompleteUpload;
+import io.homeward.protocol.index.ExportedVersions;
 import io.homeward.protocol.index.IndexStatus;
+import io.homeward.protocol.index.KeyUpdate;
 import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.PutPart;
 import io.homeward.protocol.index.RowBatch;
@@ -20,6 +22,8 @@ import io.homeward.protocol.index.StandbyCommand;
 import io.homeward.protocol.index.StandbyQuery;
 import io.homeward.protocol.index.Subscription;
 import io.homeward.protocol.index.VersionDigest;
+import io.homeward.protocol.index.VersionRange;
+import io.homeward.protocol.index.VersionRanges;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import java.util.ArrayList;
@@ -181,5 +185,32 @@ final class TestStream {
             StandbyQuery.newBuilder().setBucketId(bucketId).setScanCursor(ByteString.EMPTY).build())
         .getDigests()
         .getVersionsList();
+  }
+
+  /** Returns all versions of the source. */
+  List<KeyUpdate> exportVersions() {
+    List<KeyUpdate> updates = new ArrayList<>();
+    List<VersionRange> ranges =
+        listDigests(source, TestShard.BUCKET_ID).stream()
+            .map(
+                each ->
+                    VersionRange.newBuilder()
+                        .setKey(each.getKey())
+                        .setVersion(each.getVersion())
+                        .build())
+            .toList();
+    while (!ranges.isEmpty()) {
+      ExportedVersions page =
+          StandbyQueries.runQuery(
+                  source.store,
+                  StandbyQuery.newBuilder()
+                      .setBucketId(TestShard.BUCKET_ID)
+                      .setExportVersions(VersionRanges.newBuilder().addAllRanges(ranges))
+                      .build())
+              .getExported();
+      updates.addAll(page.getUpdatesList());
+      ranges = page.getRemainingList();
+    }
+    return updates;
   }
 }

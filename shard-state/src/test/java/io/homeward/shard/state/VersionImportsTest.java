@@ -1,6 +1,7 @@
 package io.homeward.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.homeward.protocol.cluster.Abandonment;
 import io.homeward.protocol.cluster.BucketSettings;
@@ -9,18 +10,14 @@ import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.protocol.index.AwaitedRow;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.DeleteObject;
-import io.homeward.protocol.index.ExportedVersions;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.KeyUpdate;
 import io.homeward.protocol.index.ObjectRow;
 import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.SetBucketSettings;
 import io.homeward.protocol.index.StandbyCommand;
-import io.homeward.protocol.index.StandbyQuery;
 import io.homeward.protocol.index.Subscription;
 import io.homeward.protocol.index.VersionDigest;
-import io.homeward.protocol.index.VersionRange;
-import io.homeward.protocol.index.VersionRanges;
 import io.homeward.protocol.index.VersionRecovery;
 import io.homeward.protocol.index.VersionRepair;
 import io.homeward.protocol.index.Write;
@@ -28,15 +25,23 @@ import io.homeward.shard.api.ExtentIds;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Repairs of a standby and recoveries from a former primary, with multipart objects and versions.
  */
+@ParameterizedClass(name = "hasDisjointNumbers={0}")
+@ValueSource(booleans = {true, false})
 class VersionImportsTest {
   private static final long TARGET_ID = 5;
 
   private final TestShard standby = new TestShard();
   private final TestStream stream = new TestStream(standby, 1, 1);
+
+  /** False for an abandonment that release 0.4.0 has written. */
+  @Parameter boolean hasDisjointNumbers;
 
   @Test
   void awaitsOnlyTheDamagedPartsAgain() {
@@ -55,7 +60,7 @@ class VersionImportsTest {
     var repair =
         VersionRepair.newBuilder()
             .setAttachment(1)
-            .addAllUpdates(exportVersions())
+            .addAllUpdates(stream.exportVersions())
             .addDamagedExtentIds(extentIds.get(1))
             .addDamagedExtentIds(extentIds.get(3));
 
@@ -88,7 +93,7 @@ class VersionImportsTest {
     long lostVersion = stream.source.putObject("written", 2).getVersion();
     var recovery =
         StandbyCommand.newBuilder()
-            .setRecovery(VersionRecovery.newBuilder().addAllUpdates(exportVersions()));
+            .setRecovery(VersionRecovery.newBuilder().addAllUpdates(stream.exportVersions()));
     assertThat(applyCommand(recovery)).isEqualTo(IndexStatus.INDEX_STATUS_BUCKET_CLOSED);
     promoteStandby();
     standby.applyWrite(
@@ -125,7 +130,7 @@ class VersionImportsTest {
     stream.source.putObject("form", 1);
     var recovery =
         VersionRecovery.newBuilder()
-            .addAllUpdates(exportVersions())
+            .addAllUpdates(stream.exportVersions())
             .setMatchesAnyCreationRule(true);
     promoteStandby(EventType.EVENT_TYPE_POST);
 
@@ -139,6 +144,7 @@ class VersionImportsTest {
 
   @Test
   void recoversNoVersionThatAClientHasDeletedByItsId() {
+    assumeTrue(hasDisjointNumbers, "Only such an abandonment has tombstones");
     stream.changeSettings(
         settings -> settings.setVersioning(VersioningState.VERSIONING_STATE_ENABLED));
     long beforeRecovery = stream.source.putObject("key", 1).getVersion();
@@ -146,7 +152,7 @@ class VersionImportsTest {
     long kept = stream.source.putObject("key", 3).getVersion();
     var recovery =
         StandbyCommand.newBuilder()
-            .setRecovery(VersionRecovery.newBuilder().addAllUpdates(exportVersions()));
+            .setRecovery(VersionRecovery.newBuilder().addAllUpdates(stream.exportVersions()));
     promoteStandby();
 
     for (long version : List.of(beforeRecovery, afterRecovery)) {
@@ -170,7 +176,7 @@ class VersionImportsTest {
   void exportsTheLargestObjectsInPages() {
     stream.uploadInParts("key", 400, 200);
 
-    List<KeyUpdate> updates = exportVersions();
+    List<KeyUpdate> updates = stream.exportVersions();
 
     assertThat(updates).hasSizeGreaterThan(1);
     promoteStandby();
@@ -195,7 +201,7 @@ class VersionImportsTest {
             .setVersioning(VersioningState.VERSIONING_STATE_ENABLED);
     settings
         .getStandbyBuilder()
-        .setAbandonment(Abandonment.newBuilder().setHasDisjointNumbers(true));
+        .setAbandonment(Abandonment.newBuilder().setHasDisjointNumbers(hasDisjointNumbers));
     settings.addSubscribersBuilder().setId(TARGET_ID).getEventsBuilder();
     settings
         .addNotificationRulesBuilder()
@@ -209,32 +215,6 @@ class VersionImportsTest {
                 SetBucketSettings.newBuilder()
                     .setBucketId(TestStream.STANDBY_ID)
                     .setSettings(settings)));
-  }
-
-  private List<KeyUpdate> exportVersions() {
-    List<KeyUpdate> updates = new ArrayList<>();
-    List<VersionRange> ranges =
-        TestStream.listDigests(stream.source, TestShard.BUCKET_ID).stream()
-            .map(
-                each ->
-                    VersionRange.newBuilder()
-                        .setKey(each.getKey())
-                        .setVersion(each.getVersion())
-                        .build())
-            .toList();
-    while (!ranges.isEmpty()) {
-      ExportedVersions page =
-          StandbyQueries.runQuery(
-                  stream.source.store,
-                  StandbyQuery.newBuilder()
-                      .setBucketId(TestShard.BUCKET_ID)
-                      .setExportVersions(VersionRanges.newBuilder().addAllRanges(ranges))
-                      .build())
-              .getExported();
-      updates.addAll(page.getUpdatesList());
-      ranges = page.getRemainingList();
-    }
-    return updates;
   }
 
   private KeyRows readKey(String key) {

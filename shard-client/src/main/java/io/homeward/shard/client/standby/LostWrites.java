@@ -258,9 +258,8 @@ public record LostWrites(
   }
 
   private static boolean isReplaced(VersionDigest version, VersionDigest found) {
-    return version.getInfo().getHasVersionId()
-        ? found.getIsDeleted()
-        : found.getHasNewerNullVersion();
+    return found.getIsDeleted()
+        || (!version.getInfo().getHasVersionId() && found.getHasNewerNullVersion());
   }
 
   private static LostWrite recordOutcome(LostWrite write, Set<VersionRange> skipped) {
