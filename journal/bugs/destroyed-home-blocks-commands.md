@@ -30,14 +30,6 @@ Found by an independent tester, a model that wrote none of the code. Each holds 
 needs. Raising it without every silent home was rejected: the older nodes of one that is only cut off would exit
 at its return. `LostHomeTest.removesOneOfTwoDestroyedHomesBelowFeatureVersion3` is an expected failure.
 
-## What cannot be fixed
+## A removed home that still runs
 
-A second home serves its buckets while the first is down, so it holds no lease from the map. It cannot tell
-a dead first home from a partition behind which it was removed. If its nodes still run, they serve those buckets with their old
-keys until an index node of another home refuses them. They then erase the keys; on a local cluster, all five
-had done so about 7 s after the partition ended. The other homes refuse them from the removal on.
-
-So the operator must stop its nodes first, and the command is refused while a node reports that it reaches the region.
-A nearby region that does not answer [prevents it too](isolated-home-removed-a-running-home.md).
-Another home that does not answer is only named, or two destroyed homes would block each other.
-`LostHomeTest.revokesAKeyInARemovedHomeThatIsStillCutOff` is the expected failure.
+This was first taken for unfixable, because a second home serves while the first is down. [A lease that any other region grants](removed-home-kept-serving.md) now stops it.

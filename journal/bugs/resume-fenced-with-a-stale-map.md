@@ -22,7 +22,7 @@ of `STALE_MAP`.
 
 **Cost.** After a resume, the first home's writes wait until the map's group has resumed too, and another home's up to 4 s.
 
-**What cannot be fixed.** Another home then uses its own copy. If no node that it reaches has the newer map, it has the same
+**What cannot be fixed.** Another home then uses its own copy, which [has the attempt](cut-off-home-lost-a-bucket-deletion.md) unless it is rolled back too. If no node that it reaches has the newer map, it has the same
 disks and messages as when no bucket was deleted and the first home is destroyed, which its buckets are promised to survive.
 
 Refusing writes until the map's leader answers was built, for forced resumes only.

@@ -13,7 +13,5 @@ cut, its shards closed that bucket, and nothing could reopen it.
 **Test.** `LostCommitsTest.anotherHomeKeepsABucketOpenWhoseDeletionDiedWithTheMap`. Without the fix, both cases fail with
 "The bucket is deleted or being deleted".
 
-**Cost.** If the first home is only cut off and the deletion goes on, a shard that has lost the closing accepts writes until it
-learns the outcome. That is [a known issue](resume-fenced-with-a-stale-map.md), and
-`closesABucketWhoseDeletionIsStillRunningAlthoughTheMapHasNoLeader` is its expected failure. The shards have the same map
-and get the same answers in both tests: with the fix reverted, that one passes and the other fails.
+**Cost.** If the first home was only cut off and the deletion went on, a shard that had lost the closing accepted writes until it
+learned the outcome. [Closing it to writes only](cut-off-home-lost-a-bucket-deletion.md) has since ended that.

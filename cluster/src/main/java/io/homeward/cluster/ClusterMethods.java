@@ -3,6 +3,7 @@ package io.homeward.cluster;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
+import com.google.protobuf.StringValue;
 import com.google.protobuf.UInt64Value;
 import io.homeward.cluster.map.UpgradeBarrier;
 import io.homeward.protocol.cluster.AnnouncementResponse;
@@ -16,6 +17,7 @@ import io.homeward.protocol.cluster.HeartbeatRequest;
 import io.homeward.protocol.cluster.HeartbeatResponse;
 import io.homeward.protocol.cluster.HistoryRequest;
 import io.homeward.protocol.cluster.HistoryResponse;
+import io.homeward.protocol.cluster.HomeLeaseState;
 import io.homeward.protocol.cluster.MapCopyRequest;
 import io.homeward.protocol.cluster.MapRequest;
 import io.homeward.protocol.cluster.MapResponse;
@@ -133,6 +135,20 @@ public final class ClusterMethods {
   public static final RpcMethod<Empty, UInt64Value> GRANT_LEASE =
       new RpcMethod<>(
           241, "cluster.grantLease", Callers.INDEX_NODES, Empty.parser(), UInt64Value.parser());
+
+  /** Since feature version 5. Returns the milliseconds of a lease for the caller's home, or 0. */
+  public static final RpcMethod<Empty, UInt64Value> GRANT_HOME_LEASE =
+      new RpcMethod<>(
+          242, "cluster.grantHomeLease", Callers.INDEX_NODES, Empty.parser(), UInt64Value.parser());
+
+  /** Since feature version 5. The request names the home. */
+  public static final RpcMethod<StringValue, HomeLeaseState> INSPECT_HOME_LEASE =
+      new RpcMethod<>(
+          243,
+          "cluster.inspectHomeLease",
+          Callers.INDEX_NODES,
+          StringValue.parser(),
+          HomeLeaseState.parser());
 
   /** The methods with which a node finds its history, which are served across histories. */
   public static final Set<Integer> OPEN_METHOD_IDS =

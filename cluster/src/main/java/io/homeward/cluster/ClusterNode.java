@@ -23,6 +23,8 @@ import io.homeward.cluster.health.HealthTable;
 import io.homeward.cluster.health.Heartbeats;
 import io.homeward.cluster.health.SlownessDetector;
 import io.homeward.cluster.map.FeatureUpgrade;
+import io.homeward.cluster.map.HomeLease;
+import io.homeward.cluster.map.HomeLeaseGrantor;
 import io.homeward.cluster.map.LeaseProtocol;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.map.MapEntries;
@@ -34,6 +36,7 @@ import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.map.MapVersionCollector;
 import io.homeward.cluster.map.SettingsPublisher;
 import io.homeward.cluster.notification.NotificationTargets;
+import io.homeward.cluster.topology.HomeRemoval;
 import io.homeward.cluster.topology.NodeAnnouncer;
 import io.homeward.cluster.topology.Topology;
 import io.homeward.cluster.view.ClusterSnapshot;
@@ -98,6 +101,8 @@ public final class ClusterNode implements AutoCloseable {
   private final MapSearch mapSearch;
   private final MapVersionCollector versionCollector;
   private final LeaseProtocol leases;
+  private final HomeLease homeLease;
+  private final RpcClient client;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final List<Cancellable> subscriptions = new CopyOnWriteArrayList<>();
   private volatile @Nullable Supplier<DiskUsage> diskUsage;
@@ -121,11 +126,13 @@ public final class ClusterNode implements AutoCloseable {
     this.copy = copy;
     this.settings = settings;
     this.random = random;
+    this.client = client;
     scheduler = client.getScheduler();
     bootId = random.nextLong(1, Long.MAX_VALUE);
     var transfers = new MapTransfers(copy, client);
     health = new HealthTable(self.getRegion());
-    view = new MapGroupClient(copy, transfers, health, client);
+    homeLease = new HomeLease(self.getRegion(), copy, settings, client);
+    view = new MapGroupClient(copy, transfers, health, homeLease, client);
     slowness = new SlownessDetector(self.getId(), self.getRegion(), view, health, scheduler);
     updater = new MapUpdater(view, scheduler, random);
     deletionRecorder = new DeletionRecorder(view, updater);
@@ -134,6 +141,10 @@ public final class ClusterNode implements AutoCloseable {
 
     gossip = new MapGossip(self, copy, transfers, environment, health, client, server);
     leases = new LeaseProtocol(self, view, gossip, versionCollector, client, server);
+    subscriptions.add(
+        new HomeLeaseGrantor(
+                self.getRegion(), copy, settings.homeLease(), homeLease, leases, scheduler)
+            .start(server));
     topology = new Topology(view, updater, health);
     announcer =
         new NodeAnnouncer(self, environment.signer().getIdentity(), view, topology, client, server);
@@ -209,7 +220,7 @@ public final class ClusterNode implements AutoCloseable {
   public ClusterServices startServices(ShardControl shardControl, Supplier<DiskUsage> diskUsage) {
     this.diskUsage = diskUsage;
     var enforcer = new AccessEnforcer(view, updater, shardControl, versionCollector, scheduler);
-    var deleter = new BucketDeleter(view, updater, shardControl);
+    var deleter = new BucketDeleter(view, updater, shardControl, enforcer);
     ClusterServices services = createServices(updater, shardControl, enforcer, deleter);
     StandbyFailover failover = services.failover();
     var maintenance =
@@ -227,6 +238,7 @@ public final class ClusterNode implements AutoCloseable {
         new LeaderBalancer(
             self.getId(), view, health, slowness, groups, reachability, scheduler, random);
     subscriptions.add(slowness.start(balancer::handOverIfSlow));
+    scheduler.execute(this::renewHomeLease);
     subscriptions.add(
         scheduler.scheduleRepeatedly(
             MAINTENANCE_PERIOD,
@@ -242,6 +254,7 @@ public final class ClusterNode implements AutoCloseable {
                 tasks.startUnlessRunning("renew the lease of buckets", leases::renewLease);
                 tasks.startUnlessRunning("erase orphaned logs", orphanedLogEraser::eraseDueLogs);
               }
+              renewHomeLease();
               finishForcedFailovers(failover);
               groups.confirmNewShards();
               groups.reconcileLedGroups();
@@ -262,16 +275,24 @@ public final class ClusterNode implements AutoCloseable {
       ShardControl shardControl,
       AccessEnforcer enforcer,
       BucketDeleter deleter) {
+    var callerTopology = new Topology(view, callerUpdater, health);
     return new ClusterServices(
         new BucketService(view, callerUpdater, deleter, enforcer, scheduler, random),
         new AccessKeys(view, callerUpdater, enforcer, health, scheduler),
         new StandbyService(view, callerUpdater, shardControl, random),
         new StandbyFailover(view, callerUpdater, leases, shardControl, scheduler),
         new NotificationTargets(callerUpdater),
-        new Topology(view, callerUpdater, health),
+        callerTopology,
+        new HomeRemoval(view, callerUpdater, callerTopology, client),
         precondition ->
             createServices(
                 callerUpdater.withPrecondition(precondition), shardControl, enforcer, deleter));
+  }
+
+  private void renewHomeLease() {
+    if (self.getRolesList().contains(Role.ROLE_INDEX) && copy.isFounded()) {
+      tasks.startUnlessRunning("renew the lease of this home", homeLease::renewIfDue);
+    }
   }
 
   /** The map's leader may not reach a standby, so its home's first shard leader takes part. */

@@ -5,6 +5,7 @@ import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.cluster.bucket.StandbyFailover;
 import io.homeward.cluster.bucket.StandbyService;
 import io.homeward.cluster.notification.NotificationTargets;
+import io.homeward.cluster.topology.HomeRemoval;
 import io.homeward.cluster.topology.Topology;
 import io.homeward.protocol.cluster.ClusterMapOrBuilder;
 import java.util.function.Consumer;
@@ -18,6 +19,7 @@ public record ClusterServices(
     StandbyFailover failover,
     NotificationTargets notificationTargets,
     Topology topology,
+    HomeRemoval homeRemoval,
     Function<Consumer<ClusterMapOrBuilder>, ClusterServices> createRestricted) {
   /** Returns services whose changes are proposed only to maps that meet {@code precondition}. */
   public ClusterServices withPrecondition(Consumer<ClusterMapOrBuilder> precondition) {

@@ -7,6 +7,7 @@ import io.homeward.cluster.bucket.CopyReconciler;
 import io.homeward.cluster.bucket.StandbyFailover;
 import io.homeward.cluster.bucket.StandbyService;
 import io.homeward.cluster.health.HealthTable;
+import io.homeward.cluster.map.HomeLease;
 import io.homeward.cluster.topology.MapVoterPlanner;
 import io.homeward.cluster.topology.Topology;
 import io.homeward.cluster.topology.VoterPlanner;
@@ -71,6 +72,12 @@ final class MapMaintenance {
     tasks.startUnlessRunning("raise the minimum map version", enforcer::enforceRequiredVersion);
     abortStalledDeletions(snapshot);
     reconciler.runRound(snapshot);
+    for (String home : snapshot.getHomeRegionNames()) {
+      if (HomeLease.getRemovalVersion(snapshot, home) != 0 && !health.isRegionSilent(home)) {
+        tasks.startUnlessRunning(
+            "cancel the removal of region=" + home, () -> topology.cancelRemoval(home));
+      }
+    }
     for (Bucket bucket : snapshot.getBuckets()) {
       if (bucket.getSettings().getStandby().getFailoverAttempt() != 0) {
         // Clients wait, so the leader does not first find out whether the coordinator has failed.

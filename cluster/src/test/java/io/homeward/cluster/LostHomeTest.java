@@ -13,7 +13,6 @@ import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.cluster.Shard;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -51,6 +50,22 @@ class LostHomeTest {
     assertThat(cluster.awaitFailure(buckets.createBucket("lost", "fra")))
         .isEqualTo(Reason.INVALID_ARGUMENT);
     assertThat(cluster.awaitFailure(buckets.createBucket("lost", "sin"))).isNull();
+  }
+
+  /** The shards answer, as they would if only the map's gossip failed to reach their nodes. */
+  @Test
+  void deletesABucketOnlyOnceItsHomeHasSavedTheAttempt() {
+    SimulatedCluster cluster = startCluster();
+    cluster.shards.unreachableShardIds.clear();
+    assertThat(cluster.awaitFailure(cluster.getBuckets(1).deleteBucket("lost")))
+        .isEqualTo(Reason.UNAVAILABLE);
+
+    cluster.network.heal();
+    cluster.killNode(9);
+    cluster.pauseNode(10, Duration.ofMinutes(1));
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.awaitFailure(cluster.getBuckets(1).deleteBucket("lost"))).isNull();
   }
 
   @Test
@@ -104,19 +119,6 @@ class LostHomeTest {
           .as("index replicas that stay on disk")
           .containsExactly(SHARD_ID);
     }
-  }
-
-  @Test
-  @KnownBug(failureMessage = "revoked key in the removed home")
-  void revokesAKeyInARemovedHomeThatIsStillCutOff() {
-    SimulatedCluster cluster = startClusterAndRemoveHome();
-
-    cluster.scheduler.await(cluster.getAccessKeys(1).revokeKey(SECOND_ADMIN_KEY.getId()));
-    cluster.scheduler.runFor(Duration.ofMinutes(1));
-
-    assertThat(cluster.getSnapshot(6).findAccessKey(SECOND_ADMIN_KEY.getId()))
-        .as("revoked key in the removed home")
-        .isEmpty();
   }
 
   @Test

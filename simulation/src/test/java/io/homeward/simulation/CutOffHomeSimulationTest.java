@@ -3,6 +3,7 @@ package io.homeward.simulation;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.homeward.cluster.ClusterMethods;
+import io.homeward.cluster.ClusterSettings;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
@@ -47,12 +48,30 @@ class CutOffHomeSimulationTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"sin", "usw", "fra"})
-  void servesRequestsAfterAPowerCut(String region) {
+  void servesRequestsAfterAPowerCutIfItRequiresNoLease(String region) {
+    ClusterSettings settings = cluster.clusterSettings;
+    cluster.clusterSettings =
+        new ClusterSettings(
+            settings.voterReplacementDelay(), settings.homeLease(), /* requiresHomeLease= */ false);
     cluster.dropRules.add(cluster.createIsolation(region));
 
     cutPower(region);
 
     assertEveryGatewayServes(region);
+  }
+
+  /** No clock tells a restarted home for how long it has been cut off. */
+  @Test
+  void servesNoRequestAfterAPowerCutUntilItHasALease() {
+    cluster.dropRules.add(cluster.createIsolation("fra"));
+    cutPower("fra");
+    assertThatThrownBy(() -> assertEveryGatewayServes("fra"))
+        .hasCauseInstanceOf(ObjectStoreException.class);
+
+    cluster.dropRules.clear();
+    cluster.timeline.runFor(Duration.ofSeconds(10));
+
+    assertEveryGatewayServes("fra");
   }
 
   @Test

@@ -8,13 +8,20 @@ import io.homeward.cluster.view.BucketLease;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Revocations;
 import io.homeward.cluster.view.StandbyState;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.index.LookupRequest;
+import io.homeward.protocol.index.StandbyCommand;
+import io.homeward.protocol.object.ObjectInfo;
+import io.homeward.protocol.object.PartInfo;
+import io.homeward.protocol.object.UploadCompletion;
+import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.client.ShardedIndexClient;
+import io.homeward.shard.client.standby.VersionTransfer;
 import io.homeward.shard.state.DeletionTombstones;
 import io.homeward.shard.state.StoredVersion;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -106,6 +113,59 @@ class FailoverHistorySimulationTest {
     await(operator.getProcess("fra").standbys().resyncStandby(TestMaps.BUCKET_NAME, true));
     operator.waitForEqualCopy();
     assertThat(operator.getPrimary().getSettings().getStandby().getId()).isNotEqualTo(formerId);
+  }
+
+  @Test
+  void keepsTheFormerPrimaryOfAnEarlierReleaseWhileItsSuccessorLacksBytes() {
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    operator.forceFailover();
+    changeSettings(
+        settings -> settings.getStandbyBuilder().getAbandonmentBuilder().clearHasDisjointNumbers());
+    healAndWait();
+    cluster.listNodes("fra").forEach(node -> cluster.damagedNodeIds.add(node.self.getId()));
+    operator.resumeHome("fra", SimulatedNode.DiskState.EMPTY, Map.of());
+    cluster.timeline.runFor(Duration.ofMinutes(1));
+
+    assertThatThrownBy(
+            () ->
+                await(
+                    operator
+                        .getProcess("fra")
+                        .standbys()
+                        .resyncStandby(TestMaps.BUCKET_NAME, true)))
+        .hasMessageContaining("it has lost the bytes of keys=[key]");
+  }
+
+  @Test
+  void keepsAStandbyWithPartsThatThePrimaryLacks() {
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    long version = uploadOnePart("parts").getVersion();
+    operator.forceFailover();
+    healAndWait();
+    // As if the last batch before the failover had ended ahead of this part.
+    SimulatedNode.NodeProcess process = operator.getProcess("fra");
+    var transfer =
+        new VersionTransfer(
+            process.router(),
+            process.sources().catalog(),
+            Standbys.getStandby(operator.getPrimary()),
+            operator.getPrimary(),
+            updates -> {
+              var command = StandbyCommand.newBuilder();
+              command
+                  .getRecoveryBuilder()
+                  .addAllUpdates(updates)
+                  .getUpdatesBuilder(0)
+                  .getVersionsBuilder(0)
+                  .clearParts();
+              return command;
+            });
+    await(transfer.transferVersions(List.of(VersionTransfer.createRange("parts", version))));
+    await(process.standbys().resyncStandby(TestMaps.BUCKET_NAME, true));
+    operator.waitForCatchUp();
+
+    assertThatThrownBy(() -> await(operator.removeStandby()))
+        .hasMessageContaining("key=parts without bytes");
   }
 
   @Test
@@ -262,6 +322,18 @@ class FailoverHistorySimulationTest {
     await(bucketOperator.addStandby(region));
     cluster.invariants.standbys.forgetStandbys();
     bucketOperator.waitForCatchUp();
+  }
+
+  private ObjectInfo uploadOnePart(String key) {
+    CheckedClient client = operator.connect("sin");
+    ClientWrite write = cluster.histories.startWrite(5000);
+    var upload = UploadInfo.newBuilder().setKey(key).setMetadata(write.createMetadata()).build();
+    String uploadId =
+        await(client.getStore().createUpload(client.createAccess(), upload)).getUploadId();
+    PartInfo part = await(client.putPart(key, uploadId, 1, write.createContent()));
+    var completion = UploadCompletion.newBuilder().setUploadId(uploadId);
+    completion.addPartsBuilder().setPartNumber(1).setMd5(part.getMd5());
+    return await(client.getStore().completeUpload(client.createAccess(), key, completion.build()));
   }
 
   private void changeSettings(Consumer<BucketSettings.Builder> change) {

@@ -3,6 +3,7 @@ package io.homeward.simulation;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.cluster.ClusterSettings;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
@@ -96,6 +97,9 @@ final class SimulatedCluster {
 
   /** Change it before the timeline runs. The nodes' clocks differ by more than its expiry. */
   IndexSettings indexSettings = SimulatedNode.INDEX_SETTINGS;
+
+  /** A change applies to the nodes that start afterwards. */
+  ClusterSettings clusterSettings = SimulatedNode.CLUSTER_SETTINGS;
 
   /** Whether every request to a notification target is lost. */
   boolean areTargetsDown;

@@ -12,6 +12,7 @@ import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.notification.NotificationTargets;
 import io.homeward.cluster.testing.InMemoryMapStore;
 import io.homeward.cluster.testing.TestEnvironments;
+import io.homeward.cluster.topology.HomeRemoval;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.gateway.Gateway;
 import io.homeward.gateway.admission.SharedWriteLoad;
@@ -77,6 +78,7 @@ final class SimulatedNode {
       AccessKeys accessKeys,
       StandbyService standbys,
       StandbyFailover failover,
+      HomeRemoval homeRemoval,
       IndexRouter router,
       RpcClient rpc) {}
 
@@ -97,7 +99,11 @@ final class SimulatedNode {
           EXTENT_SETTINGS.minCodedBytes());
   static final IndexSettings INDEX_SETTINGS =
       new IndexSettings(Duration.ofSeconds(60), IndexSettings.DEFAULTS.maxChangeLogBytes());
-  static final ClusterSettings CLUSTER_SETTINGS = new ClusterSettings(Duration.ofSeconds(10));
+  static final ClusterSettings CLUSTER_SETTINGS =
+      new ClusterSettings(
+          Duration.ofSeconds(10),
+          ClusterSettings.DEFAULTS.homeLease(),
+          /* requiresHomeLease= */ true);
   private static final MeterRegistry METERS = new CompositeMeterRegistry();
 
   final Node self;
@@ -209,7 +215,7 @@ final class SimulatedNode {
             rpc,
             rpc,
             cluster.consensus.createHost(self.getId()),
-            CLUSTER_SETTINGS,
+            cluster.clusterSettings,
             environment,
             cluster.random);
     var topology = new ClusterStorageTopology(self.getId(), member.getView(), member.getHealth());
@@ -287,6 +293,7 @@ final class SimulatedNode {
             services.accessKeys(),
             services.standbys(),
             services.failover(),
+            services.homeRemoval(),
             router,
             rpc);
   }

@@ -8,7 +8,6 @@ import io.homeward.common.Futures;
 import io.homeward.operations.erase.ErasureRun;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.storage.ReadResponse;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +22,6 @@ class StandbyErasureSimulationTest {
   private final StandbyOperator operator = new StandbyOperator(cluster, TestMaps.BUCKET_NAME);
 
   @Test
-  @KnownBug(failureMessage = "later log entries with the erased key")
   void logsNoErasedKeyAfterACompleteErasure() {
     cluster.timeline.runUntil(cluster::isMapSpread, Duration.ofMinutes(1));
     cluster.await(operator.addStandby("fra"));
@@ -47,5 +45,34 @@ class StandbyErasureSimulationTest {
         .filteredOn(command -> command.toString().contains(KEY))
         .as("later log entries with the erased key")
         .isEmpty();
+  }
+
+  /**
+   * The primary's erasure cannot reach bytes that are on their way, so they must land as
+   * ciphertext.
+   */
+  @Test
+  void copiesNoPlaintextAlthoughEncryptionIsOffByDefault() {
+    var plaintextCluster =
+        new SimulatedCluster(
+            1,
+            RemovedFence.NONE,
+            /* hasMixedDeadlines= */ true,
+            FeatureVersion.LATEST,
+            SimulatedCluster.Layout.THREE_HOMES);
+    var plaintextOperator = new StandbyOperator(plaintextCluster, TestMaps.BUCKET_NAME);
+    plaintextCluster.timeline.runUntil(plaintextCluster::isMapSpread, Duration.ofMinutes(1));
+    List<Command> commands = new ArrayList<>();
+    plaintextCluster.invariants.setCommandListener(commands::add);
+
+    plaintextCluster.await(plaintextOperator.putObject("sin", KEY));
+    plaintextCluster.await(plaintextOperator.addStandby("fra"));
+    plaintextOperator.waitForCatchUp();
+
+    assertThat(commands)
+        .map(command -> command.getWrite().getPutObject())
+        .filteredOn(put -> put.getKey().equals(KEY))
+        .anyMatch(put -> put.getAwaitedNumber() != 0)
+        .allMatch(put -> put.hasSecret() == (put.getAwaitedNumber() != 0));
   }
 }

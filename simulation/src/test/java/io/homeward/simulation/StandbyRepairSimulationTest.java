@@ -118,6 +118,31 @@ class StandbyRepairSimulationTest {
   }
 
   @Test
+  void repairsAStandbyAlthoughThePrimaryOfAnotherExportsNothing() {
+    var other = new StandbyOperator(cluster, TestMaps.BUCKET_NAME + "-usw");
+    for (int index = 0; index < 8; index++) {
+      cluster.await(other.putObject("usw", "key-" + index));
+    }
+    cluster.await(other.addStandby("fra"));
+    other.waitForCatchUp();
+    long otherId = other.getPrimary().getId();
+    cluster.dropRules.add(
+        message ->
+            message.body() instanceof ShardRequest request
+                && request.getQuery().getStandby().hasExportVersions()
+                && request.getQuery().getStandby().getBucketId() == otherId);
+    emptyDisks("fra");
+    cluster.waitUntil("the loss", () -> countLostExtents("fra") > 0);
+    cluster.timeline.runFor(Duration.ofSeconds(15));
+
+    operator.waitForCatchUp();
+
+    assertThat(cluster.await(other.hasCaughtUp())).isFalse();
+    cluster.dropRules.removeLast();
+    other.waitForEqualCopy();
+  }
+
+  @Test
   void keepsTheFormerCopyOfAMovedBucketThatLosesBytes() {
     cluster.invariants.isBucketMoving = true;
     cluster.timeline.runFor(Duration.ofSeconds(30));

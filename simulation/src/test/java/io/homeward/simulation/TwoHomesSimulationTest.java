@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.MapSpread;
+import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.RegionState;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** After the removal of one of three homes, one region has a majority of the map's voters. */
@@ -24,8 +24,7 @@ class TwoHomesSimulationTest {
   /** Of the bucket whose home is {@link #minorityRegion}. */
   private StandbyOperator operator;
 
-  @BeforeEach
-  void removeThirdHome() {
+  private void removeThirdHome() {
     cluster.timeline.runUntil(cluster::isMapSpread, Duration.ofMinutes(1));
     cluster.invariants.recordRegionLoss("fra");
     cluster.listNodes("fra").forEach(SimulatedNode::destroy);
@@ -59,15 +58,36 @@ class TwoHomesSimulationTest {
 
   @Test
   void servesABucketWithoutAStandbyDuringAnOutageOfTheOtherHome() {
+    removeThirdHome();
     assertServedWithoutMajorityRegion();
   }
 
   @Test
-  @KnownBug(failureMessage = "failure of a request to the primary")
   void servesThePrimaryDuringAnOutageOfItsStandby() {
+    removeThirdHome();
     cluster.await(operator.addStandby(majorityRegion));
     operator.waitForCatchUp();
 
+    assertServedWithoutMajorityRegion();
+  }
+
+  @Test
+  void endsTheLeaseOfAnEarlierStandbyUnlessItsPrimaryWasRemoved() {
+    cluster.timeline.runUntil(cluster::isMapSpread, Duration.ofMinutes(1));
+    Map<String, StandbyOperator> operatorsByHome = new TreeMap<>();
+    for (Bucket bucket : cluster.getNewestSnapshot().getBuckets()) {
+      var bucketOperator = new StandbyOperator(cluster, bucket.getName());
+      cluster.await(
+          bucketOperator.addStandby(bucket.getHomeRegion().equals("sin") ? "usw" : "sin"));
+      bucketOperator.waitForCatchUp();
+      operatorsByHome.put(bucket.getHomeRegion(), bucketOperator);
+    }
+
+    removeThirdHome();
+
+    assertThat(
+            operatorsByHome.get("fra").getPrimary().getSettings().getStandby().getLeaseAttachment())
+        .isPositive();
     assertServedWithoutMajorityRegion();
   }
 

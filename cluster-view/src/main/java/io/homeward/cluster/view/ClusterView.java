@@ -35,6 +35,11 @@ public interface ClusterView extends PeerDirectory {
     return false;
   }
 
+  /** Returns false if this node's home may have been removed by force without its knowledge. */
+  default boolean mayServeHome() {
+    return true;
+  }
+
   /** Returns the current copy if it has at least {@code version}, and otherwise refreshes it. */
   default CompletableFuture<ClusterSnapshot> refreshToVersion(long version) {
     ClusterSnapshot snapshot = getSnapshot();

@@ -1,5 +1,6 @@
 package io.homeward.cluster.view;
 
+import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Role;
@@ -27,6 +28,15 @@ public final class MapSpread {
   public static boolean survivesAnyRegion(ClusterSnapshot snapshot, List<Integer> voterNodeIds) {
     return countByRegion(snapshot, voterNodeIds).values().stream()
         .allMatch(count -> count <= MAX_REGION_VOTER_COUNT);
+  }
+
+  /** Leaving nodes count as absent voters, since their successors may not vote yet. */
+  public static boolean hasQuorumWithout(ClusterSnapshot snapshot, String region) {
+    GroupPlacement placement = snapshot.getMap().getMapPlacement();
+    return 2
+            * countByRegion(snapshot, ClusterSnapshot.getHostNodeIds(placement))
+                .getOrDefault(region, 0)
+        < placement.getVoterNodeIdsCount();
   }
 
   /** Returns whether the candidates that match {@code isUsable} allow such a placement. */

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -92,15 +93,35 @@ public final class AccessEnforcer {
    * other nodes if that does not happen in time, and otherwise none.
    */
   public CompletableFuture<List<Node>> confirmSavedByMajority(List<Node> nodes) {
-    long version = view.getSnapshot().getMap().getRequiredVersion();
-    return retryUntilEmpty(
-        nodes,
+    return confirmSavedByMajority(nodes, view.getSnapshot().getMap().getRequiredVersion());
+  }
+
+  /** Likewise for {@code version}. A node that hangs does not delay the result. */
+  public CompletableFuture<List<Node>> confirmSavedByMajority(List<Node> nodes, long version) {
+    long deadlineNanos = scheduler.getNanoTime() + RETRY_TIMEOUT.toNanos();
+    var result = new CompletableFuture<List<Node>>();
+    List<Node> laggingNodes = new CopyOnWriteArrayList<>(nodes);
+    Function<List<Node>, CompletableFuture<List<Node>>> listLagging =
         remaining ->
-            survey
-                .listLaggingNodes(remaining, version)
-                .thenApply(
-                    lagging -> 2 * lagging.size() < nodes.size() ? List.<Node>of() : lagging),
-        scheduler.getNanoTime() + RETRY_TIMEOUT.toNanos());
+            result.isDone()
+                ? completedFuture(List.of())
+                : survey.listLaggingNodes(remaining, version);
+    Futures.collectAll(
+            nodes.stream()
+                .map(
+                    node ->
+                        retryUntilEmpty(List.of(node), listLagging, deadlineNanos)
+                            .thenAccept(
+                                remaining -> {
+                                  if (remaining.isEmpty()
+                                      && laggingNodes.remove(node)
+                                      && 2 * laggingNodes.size() < nodes.size()) {
+                                    result.complete(List.of());
+                                  }
+                                }))
+                .toList())
+        .whenComplete((_, _) -> result.complete(List.copyOf(laggingNodes)));
+    return result;
   }
 
   /**

@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.ClusterException;
 import io.homeward.cluster.ClusterException.Reason;
+import io.homeward.cluster.access.AccessEnforcer;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.map.MapUpdater;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.ShardControl;
 import io.homeward.cluster.view.Standbys;
@@ -14,6 +16,7 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketDeletion;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.DeletedBucket;
+import io.homeward.protocol.cluster.Node;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -40,8 +43,11 @@ public final class BucketDeleter {
   private final ClusterView view;
   private final MapUpdater updater;
   private final ShardControl shardControl;
+  private final AccessEnforcer enforcer;
 
-  public BucketDeleter(ClusterView view, MapUpdater updater, ShardControl shardControl) {
+  public BucketDeleter(
+      ClusterView view, MapUpdater updater, ShardControl shardControl, AccessEnforcer enforcer) {
+    this.enforcer = enforcer;
     this.view = view;
     this.updater = updater;
     this.shardControl = shardControl;
@@ -119,12 +125,40 @@ public final class BucketDeleter {
 
   private CompletableFuture<Outcome> runAttempt(Bucket bucket, MapUpdater callerUpdater) {
     long attempt = bucket.getDeletion().getAttempt();
-    return callShards(bucket, shardId -> shardControl.closeBucket(shardId, bucket.getId(), attempt))
+    return awaitSavedAttempt(bucket)
+        .thenCompose(
+            _ ->
+                callShards(
+                    bucket, shardId -> shardControl.closeBucket(shardId, bucket.getId(), attempt)))
         .thenApply(dates -> dates.stream().reduce(0L, Math::max))
         .thenCompose(
             millis -> checkEmptiness(bucket).thenApply(outcome -> new Proposal(outcome, millis)))
         .exceptionally(_ -> Proposal.ABORT)
         .thenCompose(proposed -> endAttempt(bucket, proposed, callerUpdater));
+  }
+
+  /**
+   * A home that loses the closing, and resumes without the map's leader, repeats it from its own
+   * map.
+   */
+  private CompletableFuture<Void> awaitSavedAttempt(Bucket bucket) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    if (snapshot.getHomeRegionNames().size() == 1) {
+      return completedFuture(null);
+    }
+    List<Node> indexNodes =
+        snapshot.getIndexNodes().stream()
+            .filter(node -> node.getRegion().equals(bucket.getHomeRegion()))
+            .toList();
+    return enforcer
+        .confirmSavedByMajority(indexNodes, bucket.getDeletion().getAttempt())
+        .thenAccept(
+            laggingNodes ->
+                MapEntries.require(
+                    laggingNodes.isEmpty(),
+                    Reason.UNAVAILABLE,
+                    "Most index nodes of region=%s have not saved the deletion"
+                        .formatted(bucket.getHomeRegion())));
   }
 
   /** A failed precondition of {@code callerUpdater} leaves the attempt to {@link #abortAttempt}. */

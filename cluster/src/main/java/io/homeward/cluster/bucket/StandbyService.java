@@ -122,11 +122,24 @@ public final class StandbyService {
   }
 
   /**
-   * Seeds a detached standby again, removes the former home of a bucket that has moved, and records
-   * leaps of the primary's numbers. The map's leader calls it repeatedly, for each bucket with a
-   * standby.
+   * Ends a lease once fewer than three homes are left, seeds a detached standby again, removes the
+   * former home of a bucket that has moved, and records leaps of the primary's numbers. The map's
+   * leader calls it repeatedly, for each bucket with a standby.
    */
   public CompletableFuture<?> maintainStandby(Bucket primary) {
+    if (hasObsoleteLease(view.getSnapshot(), primary)) {
+      return changeIfUnchanged(
+          primary,
+          (map, bucket) -> {
+            if (hasObsoleteLease(new ClusterSnapshot(map.build()), bucket)) {
+              bucket
+                  .getSettingsBuilder()
+                  .setGeneration(map.getVersion())
+                  .getStandbyBuilder()
+                  .clearLeaseAttachment();
+            }
+          });
+    }
     return shardControl
         .inspectStandby(primary)
         .thenCompose(
@@ -205,7 +218,7 @@ public final class StandbyService {
 
   private void restartSeeding(ClusterMap.Builder map, Bucket.Builder bucket, boolean acceptsLoss) {
     StandbyBucket standby = bucket.getSettings().getStandby();
-    if (standby.hasAbandonment() && !standby.getAbandonment().getHasDisjointNumbers()) {
+    if (mayReuseNumbers(standby)) {
       // It would keep the bytes of a write of its own that has the number of one in the primary.
       recordRemoval(map, bucket, standby.getId(), standby.getHomeRegion(), acceptsLoss);
       createStandby(map, bucket, standby.getHomeRegion(), random);
@@ -245,7 +258,7 @@ public final class StandbyService {
             .formatted(primary.getName()));
     return shardControl
         .inspectStandby(primary)
-        .thenAccept(
+        .thenCompose(
             progress -> {
               Optional<String> doubt = findDoubtAboutRows(primary, progress);
               require(
@@ -258,7 +271,24 @@ public final class StandbyService {
                   Reason.UNAVAILABLE,
                   "bucket=%s may still await bytes from its former primary. Wait for them, or delete the objects that `homeward lost-keys` lists"
                       .formatted(primary.getName()));
-            });
+              return mayReuseNumbers(primary.getSettings().getStandby())
+                  ? shardControl.findByteGaps(primary, /* mayHaveLostCommits= */ true)
+                  : completedFuture(Optional.<String>empty());
+            })
+        .thenAccept(
+            gaps ->
+                require(
+                    gaps.isEmpty(),
+                    Reason.UNAVAILABLE,
+                    "This resync deletes the former primary, but bucket=%s may lack bytes: %s. Wait, or delete the objects that `homeward lost-keys` lists"
+                        .formatted(primary.getName(), gaps.orElse(""))));
+  }
+
+  /**
+   * Returns whether {@code standby} is a former primary since a failover below feature version 5.
+   */
+  private static boolean mayReuseNumbers(StandbyBucket standby) {
+    return standby.hasAbandonment() && !standby.getAbandonment().getHasDisjointNumbers();
   }
 
   private static Optional<String> findDoubtAboutRows(Bucket primary, StandbyProgress progress) {
@@ -295,8 +325,10 @@ public final class StandbyService {
           Optional.of(
               "the primary still awaits %s from it".formatted(Units.formatSize(awaitedByteCount))));
     }
+    // A resync after a forced failover keeps the parts that never reached the primary.
+    boolean mayLackParts = primary.getSettings().getStandby().getConsentedAttachment() != 0;
     return shardControl
-        .findByteGaps(primary, mayHaveLostCommits)
+        .findByteGaps(primary, mayHaveLostCommits || mayLackParts)
         .thenApply(gaps -> gaps.map("the primary may lack bytes: %s"::formatted));
   }
 
@@ -384,12 +416,23 @@ public final class StandbyService {
         "bucket=%s has no standby".formatted(bucket.getName()));
   }
 
+  /** Otherwise the loss of the region with most of the map's voters would stop the primary. */
+  private static boolean allowsLease(ClusterSnapshot snapshot) {
+    return MapSpread.isPossible(snapshot, _ -> true);
+  }
+
+  /** A removed home may still run, so the failover of its buckets must wait for their leases. */
+  private static boolean hasObsoleteLease(ClusterSnapshot snapshot, BucketOrBuilder primary) {
+    return primary.getSettings().getStandby().getLeaseAttachment() != 0
+        && !allowsLease(snapshot)
+        && !snapshot.isRegionLost(primary.getHomeRegion());
+  }
+
   /** A map version as the attachment rises, also across a resume of the map. */
   static void attachStandby(BucketSettings.Builder settings, ClusterMap.Builder map) {
     long mapVersion = map.getVersion();
-    // Otherwise the loss of the map's region would stop a primary that nothing can replace.
     if (settings.getStandby().getLeaseAttachment() == 0
-        && MapSpread.isEnabled(new ClusterSnapshot(map.build()))) {
+        && allowsLease(new ClusterSnapshot(map.build()))) {
       settings.getStandbyBuilder().setLeaseAttachment(mapVersion);
     }
     long standbyId = settings.getStandby().getId();

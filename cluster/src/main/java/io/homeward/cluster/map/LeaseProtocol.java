@@ -157,13 +157,30 @@ public final class LeaseProtocol {
   }
 
   private CompletableFuture<UInt64Value> grantLease() {
+    startSurveyIfNeeded();
+    return completedFuture(UInt64Value.of(mayGrant ? view.getSnapshot().getVersion() : 0));
+  }
+
+  /**
+   * Returns whether this node has every map that a majority of its region has saved before its
+   * start.
+   */
+  CompletableFuture<Boolean> confirmCopy() {
+    if (mayGrant) {
+      return completedFuture(true);
+    }
+    startSurveyIfNeeded();
+    return CompletableFuture.anyOf(survey, view.refresh().thenRun(() -> mayGrant = true))
+        .handle((_, _) -> mayGrant);
+  }
+
+  private void startSurveyIfNeeded() {
     if (!mayGrant && survey.isDone()) {
       survey =
           versions
               .installNewestCopy()
               .thenAccept(answers -> mayGrant |= coversRegion(answers.nodes()));
     }
-    return completedFuture(UInt64Value.of(mayGrant ? view.getSnapshot().getVersion() : 0));
   }
 
   /** Returns whether every majority of the region has a node in {@code answered} besides this. */

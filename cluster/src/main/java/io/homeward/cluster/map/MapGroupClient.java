@@ -49,6 +49,7 @@ public final class MapGroupClient implements ClusterView {
   private final ClusterHealth health;
   private final RpcClient client;
   private final Scheduler scheduler;
+  private final HomeLease homeLease;
   private int targetNodeId;
   private long nextRefreshNanos;
 
@@ -63,7 +64,12 @@ public final class MapGroupClient implements ClusterView {
   private @Nullable CompletableFuture<ClusterSnapshot> unsentRefresh;
 
   public MapGroupClient(
-      MapCopy copy, MapTransfers transfers, ClusterHealth health, RpcClient client) {
+      MapCopy copy,
+      MapTransfers transfers,
+      ClusterHealth health,
+      HomeLease homeLease,
+      RpcClient client) {
+    this.homeLease = homeLease;
     this.health = health;
     this.transfers = transfers;
     this.copy = copy;
@@ -92,6 +98,11 @@ public final class MapGroupClient implements ClusterView {
   @Override
   public boolean isConfirmedWithin(Duration age) {
     return scheduler.getNanoTime() - confirmedNanos < age.toNanos();
+  }
+
+  @Override
+  public boolean mayServeHome() {
+    return homeLease.allowsServing();
   }
 
   /** Returns the leader of the last successful request, or the voter that forwarded it. */

@@ -5,6 +5,7 @@ import static io.homeward.cluster.map.MapEntries.require;
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.health.HealthTable;
+import io.homeward.cluster.map.HomeLease;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.MapSpread;
@@ -89,6 +90,35 @@ final class RegionChanges {
     }
   }
 
+  /** Returns the version since which {@code home} gets no lease, or 0 if there is none to await. */
+  static long beginRemoval(ClusterMap.Builder map, String home) {
+    var snapshot = new ClusterSnapshot(map.build());
+    int index = getRegionIndex(map, home);
+    if (!snapshot.isRegionLost(home)
+        && HomeLease.isEnabled(snapshot)
+        && map.getRegions(index).getRemovalVersion() == 0) {
+      requireMapQuorumWithout(snapshot, home);
+      map.setRegions(index, map.getRegions(index).toBuilder().setRemovalVersion(map.getVersion()));
+    }
+    return snapshot.isRegionLost(home) ? 0 : map.getRegions(index).getRemovalVersion();
+  }
+
+  static void finishRemoval(
+      ClusterMap.Builder map, HealthTable health, String home, long removalVersion) {
+    require(
+        beginRemoval(map, home) == removalVersion,
+        Reason.UNAVAILABLE,
+        "region=%s may have got a new lease meanwhile; repeat the request".formatted(home));
+    setRegionState(map, health, home, RegionState.REGION_STATE_LOST);
+  }
+
+  static void cancelRemoval(ClusterMap.Builder map, String home) {
+    int index = getRegionIndex(map, home);
+    if (isActive(map.getRegions(index))) {
+      map.setRegions(index, map.getRegions(index).toBuilder().clearRemovalVersion());
+    }
+  }
+
   private static void requireRemovableHome(
       ClusterSnapshot snapshot, String region, RegionState state) {
     require(
@@ -97,7 +127,6 @@ final class RegionChanges {
         "region=%s is a home region, which cannot be removed".formatted(region));
   }
 
-  /** Leaving nodes count as absent voters, since their successors may not vote yet. */
   private static void requireMapQuorumWithout(ClusterSnapshot snapshot, String region) {
     GroupPlacement placement = snapshot.getMap().getMapPlacement();
     List<String> voterNames =
@@ -107,7 +136,7 @@ final class RegionChanges {
             .map(Node::getName)
             .toList();
     require(
-        2 * voterNames.size() < placement.getVoterNodeIdsCount(),
+        MapSpread.hasQuorumWithout(snapshot, region),
         // Spread voters leave an unreachable region by themselves.
         MapSpread.spansRegions(snapshot) ? Reason.UNAVAILABLE : Reason.INVALID_ARGUMENT,
         "region=%s cannot be removed, because the cluster map has no quorum without its voters %s"

@@ -92,10 +92,21 @@ public final class Topology {
    * Moves a region to {@code state}; a home can only become {@code LOST}. Any state but {@code
    * ACTIVE} raises the required map version, so that the region's gateways cannot commit without
    * knowing of it. {@code LOST} and {@code REMOVED} are final, and remove the region's nodes.
-   * Another home succeeds the default one.
+   * Another home succeeds the default one. {@link HomeRemoval} first makes sure that a home has
+   * stopped.
    */
   public CompletableFuture<ClusterSnapshot> setRegionState(String region, RegionState state) {
     return update(map -> RegionChanges.setRegionState(map, health, region, state));
+  }
+
+  /** Marks {@code home} as lost, unless its {@code removalVersion} has changed. */
+  CompletableFuture<ClusterSnapshot> finishRemoval(String home, long removalVersion) {
+    return update(map -> RegionChanges.finishRemoval(map, health, home, removalVersion));
+  }
+
+  /** Lets {@code home} obtain leases again, unless its removal has finished. */
+  public CompletableFuture<ClusterSnapshot> cancelRemoval(String home) {
+    return update(map -> RegionChanges.cancelRemoval(map, home));
   }
 
   /** Replaces one voter of a group by a live index node, for a shard in the same region. */

@@ -11,6 +11,7 @@ import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.encryption.BucketEncryption;
 import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.shard.client.IndexClient;
 import java.util.ArrayList;
@@ -75,13 +76,19 @@ public final class StandbyCopiers {
     copiers.clear();
   }
 
-  /** The result is equal before and after a promotion, and no write to it follows a failover. */
+  /**
+   * The result is equal before and after a promotion, and no write to it follows a failover. It
+   * requires encryption, because the copy of a plaintext object may arrive after its erasure.
+   */
   private static Bucket createTarget(Bucket bucket) {
     return Bucket.newBuilder()
         .setId(bucket.getId())
         .setName(bucket.getName())
         .setHomeRegion(bucket.getHomeRegion())
-        .setSettings(BucketSettings.newBuilder().setIsStandby(true))
+        .setSettings(
+            BucketSettings.newBuilder()
+                .setIsStandby(true)
+                .setEncryption(BucketEncryption.getDefaultInstance()))
         .build();
   }
 

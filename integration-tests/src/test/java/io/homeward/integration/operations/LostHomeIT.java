@@ -20,7 +20,15 @@ import software.amazon.awssdk.services.s3.S3Client;
 class LostHomeIT {
   @RegisterExtension
   static final TestCluster CLUSTER =
-      new TestCluster("--regions", "sin,fra", "--index-regions", "fra", "--shards", "1");
+      new TestCluster(
+          "--regions",
+          "sin,fra",
+          "--index-regions",
+          "fra",
+          "--shards",
+          "1",
+          "--set",
+          "membership.home_lease=30s");
 
   @Test
   void staysReadyForTheBucketsOfTheOtherHome() {

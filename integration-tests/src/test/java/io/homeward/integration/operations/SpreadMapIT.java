@@ -24,7 +24,9 @@ class SpreadMapIT {
   private static final List<String> OTHER_HOMES = List.of("usw", "fra");
 
   @RegisterExtension
-  static final TestCluster CLUSTER = new TestCluster("--index-regions", "usw,fra", "--shards", "1");
+  static final TestCluster CLUSTER =
+      new TestCluster(
+          "--index-regions", "usw,fra", "--shards", "1", "--set", "membership.home_lease=30s");
 
   private final Operator operator = new Operator(CLUSTER);
 

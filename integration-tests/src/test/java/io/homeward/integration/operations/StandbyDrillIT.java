@@ -17,7 +17,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Runs the code blocks of {@code docs/disaster-recovery.md}, with writes between them. */
 class StandbyDrillIT {
   @RegisterExtension
-  static final TestCluster CLUSTER = new TestCluster("--index-regions", "usw,fra", "--shards", "1");
+  static final TestCluster CLUSTER =
+      new TestCluster(
+          "--index-regions", "usw,fra", "--shards", "1", "--set", "membership.home_lease=40s");
 
   private final Operator operator = new Operator(CLUSTER);
   private final byte[] content = new byte[8 << 20];

@@ -2,6 +2,7 @@ package io.homeward.operations.online;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.homeward.cluster.map.HomeLease;
 import io.homeward.cluster.topology.Topology;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.operations.OperationsContext;
@@ -22,6 +23,7 @@ import io.homeward.protocol.operations.NodeStateResponse;
 import io.homeward.relocation.ReplicationAdmin;
 import io.homeward.relocation.ReplicationStatus;
 import java.util.List;
+import java.util.Optional;
 
 /** The steps that add and remove regions. They block. */
 public final class RegionOperations {
@@ -137,7 +139,10 @@ public final class RegionOperations {
           removal.acceptDataLoss() && removal.force()
               ? ""
               : getDataAtRisk(name).describeRemainingCopies(name));
-      context.services().topology().setRegionState(name, RegionState.REGION_STATE_LOST).join();
+      Optional<String> obstacle = context.services().homeRemoval().advanceRemoval(name).join();
+      if (obstacle.isPresent()) {
+        return Progress.createRunning(obstacle.get());
+      }
     } else if (getState(name) != RegionState.REGION_STATE_LOST) {
       checkArgument(
           NodeReports.collect(context).getStates(name).isEmpty(),
@@ -195,10 +200,13 @@ public final class RegionOperations {
         name);
     checkArgument(
         removal.acceptDataLoss() && removal.force(),
-        "region=%s is a home region: all objects of buckets=%s will be lost even if it returns.%s Every node there must be stopped for good. Nodes that still run serve those buckets until they reach another home: they acknowledge writes that are lost, and accept revoked keys.%s Confirm with --accept-data-loss --force",
+        "region=%s is a home region: all objects of buckets=%s will be lost even if it returns.%s Stop every node there for good: those that still run serve these buckets %s.%s Confirm with --accept-data-loss --force",
         name,
         reports.snapshot().listBucketNames(name),
         otherRisks,
+        HomeLease.isEnabled(reports.snapshot())
+            ? "until their lease expires, for which the removal waits"
+            : "until they reach another home, and accept revoked keys",
         silentRegions.isEmpty()
             ? ""
             : " regions=%s do not answer either, and may still use it.".formatted(silentRegions));

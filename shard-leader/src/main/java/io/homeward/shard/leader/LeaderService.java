@@ -17,6 +17,7 @@ import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
+import io.homeward.protocol.index.Write;
 import io.homeward.rpc.Envelope;
 import io.homeward.shard.leader.bucket.ExpiryTask;
 import io.homeward.shard.leader.bucket.SettingsFollower;
@@ -189,7 +190,8 @@ final class LeaderService implements AutoCloseable {
       ShardRequest request, SessionVerifier.Verdict verdict) {
     Optional<CompletableFuture<ShardResponse>> proposal =
         switch (verdict) {
-          case ACTIVE -> isClosed ? Optional.empty() : writes.proposeWrite(request);
+          case ACTIVE ->
+              isClosed ? Optional.empty() : writes.proposeWrite(stripObsoleteCopy(request));
           case EXPIRED -> Optional.of(CompletableFuture.completedFuture(SESSION_EXPIRED));
           case UNKNOWN -> Optional.empty();
         };
@@ -197,6 +199,27 @@ final class LeaderService implements AutoCloseable {
         .map(response -> response.thenApply(message -> Envelope.of(message.toBuilder())))
         .orElseGet(
             () -> CompletableFuture.completedFuture(Envelope.of(ShardResponse.newBuilder())));
+  }
+
+  /**
+   * A standby's copier may commit the bytes of a version that has been erased meanwhile. That write
+   * is logged without its key and secret, which suffices for its refusal.
+   */
+  private ShardRequest stripObsoleteCopy(ShardRequest request) {
+    Write write = request.getCommand().getWrite();
+    long awaitedNumber = write.getPutObject().getAwaitedNumber();
+    if (awaitedNumber == 0
+        || ShardQueries.isAwaited(group.getLocalState(), write.getBucketId(), awaitedNumber)) {
+      return request;
+    }
+    ShardRequest.Builder stripped = request.toBuilder();
+    stripped
+        .getCommandBuilder()
+        .getWriteBuilder()
+        .getPutObjectBuilder()
+        .clear()
+        .setAwaitedNumber(awaitedNumber);
+    return stripped.build();
   }
 
   private static Envelope<ShardResponse.Builder> createResponse(CommandResult result) {

@@ -2,6 +2,7 @@ package io.homeward.shard.leader;
 
 import io.homeward.cluster.group.GroupRegistry;
 import io.homeward.cluster.view.BucketLease;
+import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.consensus.ConsensusException;
@@ -122,7 +123,9 @@ final class ShardReplica {
   ShardLeader describeLeader() {
     ShardLeader.Builder leader = getLeaderHint().toBuilder();
     // Gateways admit no upload while they lack a recent reading of any shard's clock.
-    if (leaderService != null && !leaderService.isRecovering()) {
+    if (leaderService != null
+        && !leaderService.isRecovering()
+        && loop.router().getClusterView().mayServeHome()) {
       WriteProposer.readLeaderTime(group).map(this::addNanos).ifPresent(leader::setTime);
       stateMachine
           .findLastCommit()
@@ -178,8 +181,9 @@ final class ShardReplica {
   }
 
   private boolean mayServeBucket(long bucketId) {
-    return !stateMachine.needsLease(bucketId)
-        || BucketLease.isHeld(loop.router().getClusterView(), bucketId);
+    ClusterView view = loop.router().getClusterView();
+    return (bucketId == 0 || view.mayServeHome())
+        && (!stateMachine.needsLease(bucketId) || BucketLease.isHeld(view, bucketId));
   }
 
   /** A gateway sends {@code connected_time} with its writes once it has such a reading. */

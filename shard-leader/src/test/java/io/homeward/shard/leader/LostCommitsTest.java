@@ -188,7 +188,10 @@ class LostCommitsTest {
     assertOldMapIsRefused();
   }
 
-  /** The shards have the same input as in {@link #anotherHomeAcceptsWritesWithoutTheMap}. */
+  /**
+   * The nodes have lost the attempt from their maps too, so the input is that of {@link
+   * #anotherHomeAcceptsWritesWithoutTheMap}.
+   */
   @Test
   @KnownBug(failureMessage = "INDEX_STATUS_NO_SUCH_KEY")
   void refusesMapsWithADeletedBucketAlthoughTheMapHasNoLeader() {
@@ -237,15 +240,25 @@ class LostCommitsTest {
   }
 
   @Test
+  void anotherHomeRefusesWritesOnceItsOwnMapShowsTheDeletion() {
+    isolateFromTheMap();
+    resumeShards(countCommits(List.of(1)), true);
+    Client client = cluster.new Client(GATEWAY_NODE_ID);
+
+    cluster.view.update(LostCommitsTest::deleteBucket);
+    scheduler.runFor(Duration.ofSeconds(1));
+
+    cluster.assertStatus(
+        client.startPut(client.createPut(findKey(1), "late")).answer(),
+        IndexStatus.INDEX_STATUS_BUCKET_CLOSED);
+  }
+
+  @Test
   void closesABucketWhoseDeletionIsStillRunning() {
     assertResumeClosesABucketDuringItsDeletion();
   }
 
-  /**
-   * The shards have the input of {@link #anotherHomeKeepsABucketOpenWhoseDeletionDiedWithTheMap}.
-   */
   @Test
-  @KnownBug(failureMessage = "failure with status INDEX_STATUS_BUCKET_CLOSED")
   void closesABucketWhoseDeletionIsStillRunningAlthoughTheMapHasNoLeader() {
     isolateFromTheMap();
     assertResumeClosesABucketDuringItsDeletion();

@@ -156,13 +156,14 @@ final class Fences {
     BucketRow row = Rows.findRow(batch, BucketRow.parser(), rowKey);
     if (row != null
         && (attempt.getAttempt() < row.getAttempt()
-            || (attempt.getAttempt() == row.getAttempt() && isClosed))) {
+            || (attempt.getAttempt() == row.getAttempt() && isClosed && !row.getAllowsReads()))) {
       return;
     }
     var changed =
         (row == null ? BucketRow.newBuilder() : row.toBuilder())
             .setAttempt(attempt.getAttempt())
-            .setIsClosed(isClosed);
+            .setIsClosed(isClosed)
+            .setAllowsReads(isClosed && attempt.getAllowsReads());
     batch.put(rowKey, changed.build().toByteArray());
     if (isClosed) {
       closedBucketIds.add(attempt.getBucketId());
@@ -228,7 +229,7 @@ final class Fences {
       KeyValueReader store, long bucketId, long mapVersion, long principalId) {
     checkMapVersion(store, readHeader(store), mapVersion, principalId);
     BucketRow bucket = readBucketRow(store, bucketId);
-    checkBucketOpen(bucket.getIsClosed());
+    checkBucketOpen(isClosedToReads(bucket));
     checkPrimary(bucket.getIsFenced(), bucket.getFailoverGeneration(), mapVersion);
   }
 
@@ -258,7 +259,11 @@ final class Fences {
   }
 
   static boolean isStoredBucketClosed(KeyValueReader store, long bucketId) {
-    return readBucketRow(store, bucketId).getIsClosed();
+    return isClosedToReads(readBucketRow(store, bucketId));
+  }
+
+  private static boolean isClosedToReads(BucketRow row) {
+    return row.getIsClosed() && !row.getAllowsReads();
   }
 
   static long readMinimumNumber(KeyValueReader store, long bucketId) {

@@ -110,6 +110,11 @@ public final class ShardQueries {
     return Fences.isStoredBucketClosed(store, bucketId);
   }
 
+  /** Returns whether a version still awaits the bytes with {@code awaitedNumber}. */
+  public static boolean isAwaited(KeyValueReader store, long bucketId, long awaitedNumber) {
+    return AwaitedBytes.findRow(store, bucketId, awaitedNumber) != null;
+  }
+
   public static boolean isClosedAndEmpty(KeyValueReader store, long bucketId) {
     return isClosed(store, bucketId) && isEmpty(store, bucketId);
   }

@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Searches one copy of a bucket for a row that lost commits have left without bytes. It scans all
- * rows of the copy's home. Call it on the router's scheduler.
+ * Searches one copy of a bucket for a row that lost commits or a forced failover have left without
+ * bytes. It scans all rows of the copy's home. Call it on the router's scheduler.
  */
 public record DanglingKeySearch(IndexRouter router, Bucket copy) {
   /** Describes the first such row, or a shard that does not answer. Never fails. */
@@ -40,7 +40,9 @@ public record DanglingKeySearch(IndexRouter router, Bucket copy) {
                       .filter(key -> key.getBucketId() == copy.getId())
                       .map(FoundKey::getKey)
                       .findFirst()
-                      .map("lost commits have left key=%s without bytes"::formatted);
+                      .map(
+                          "lost commits or a forced failover have left key=%s without bytes"
+                              ::formatted);
               return gap.isPresent() || page.getNextCursor().isEmpty()
                   ? completedFuture(gap)
                   : scanShard(shardId, page.getNextCursor());

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Repeats the steps of bucket deletions that a resume has lost, from the cluster map. A map that
@@ -74,14 +75,44 @@ final class BucketRecovery {
     return listDeletedBuckets(view.getSnapshot()).stream().anyMatch(DeletedBucket::getWasStandby);
   }
 
+  /**
+   * Closes to writes the buckets that this node's copy shows as closing or deleted, and returns
+   * that copy. A deletion proceeds only once most nodes of this home have saved its attempt.
+   */
+  CompletableFuture<ClusterSnapshot> closeUnconfirmedBuckets() {
+    return closeUnconfirmedBuckets(ShardQueries.listClosingAttempts(group.getLocalState()));
+  }
+
+  private CompletableFuture<ClusterSnapshot> closeUnconfirmedBuckets(
+      List<BucketAttempt> loggedAttempts) {
+    ClusterSnapshot snapshot = view.getSnapshot();
+    if (snapshot.featureVersion() < FeatureVersion.V5
+        || ShardQueries.readHeader(group.getLocalState()).getResumeNumber() == 0) {
+      return completedFuture(snapshot);
+    }
+    Set<BucketAttempt> logged = Set.copyOf(loggedAttempts);
+    return Futures.collectAll(
+            Stream.concat(
+                    streamClosingAttempts(snapshot),
+                    listDeletedBuckets(snapshot).stream()
+                        .filter(bucket -> !bucket.getWasStandby())
+                        .map(bucket -> createAttempt(bucket.getId(), bucket.getAttempt())))
+                .filter(attempt -> !logged.contains(attempt))
+                .map(attempt -> closeBucket(attempt.toBuilder().setAllowsReads(true).build()))
+                .toList())
+        .thenApply(_ -> snapshot);
+  }
+
   /** Closes the buckets whose deletion may have found them closed and empty before the resume. */
   private CompletableFuture<?> closeBuckets(ClusterSnapshot snapshot) {
-    return Futures.collectAll(
-        snapshot.getBuckets().stream()
-            .filter(bucket -> bucket.getHomeRegion().equals(homeRegion))
-            .filter(bucket -> bucket.hasDeletion() && !bucket.getDeletion().getIsReopening())
-            .map(bucket -> closeBucket(bucket.getId(), bucket.getDeletion().getAttempt()))
-            .toList());
+    return Futures.collectAll(streamClosingAttempts(snapshot).map(this::closeBucket).toList());
+  }
+
+  private Stream<BucketAttempt> streamClosingAttempts(ClusterSnapshot snapshot) {
+    return snapshot.getBuckets().stream()
+        .filter(bucket -> bucket.getHomeRegion().equals(homeRegion))
+        .filter(bucket -> bucket.hasDeletion() && !bucket.getDeletion().getIsReopening())
+        .map(bucket -> createAttempt(bucket.getId(), bucket.getDeletion().getAttempt()));
   }
 
   /**
@@ -110,6 +141,7 @@ final class BucketRecovery {
   CompletableFuture<Boolean> runStep() {
     return group
         .readInBackground(ReadSize.MANY_ROWS, ShardQueries::listClosingAttempts)
+        .thenCompose(attempts -> closeUnconfirmedBuckets(attempts).thenApply(_ -> attempts))
         .thenCompose(
             attempts ->
                 attempts.stream().anyMatch(attempt -> hasFailed(attempt, view.getSnapshot()))
@@ -217,15 +249,17 @@ final class BucketRecovery {
                             return completedFuture(null);
                           }
                           return CompletableFuture.allOf(
-                              closeBucket(bucket.getId(), bucket.getAttempt()),
+                              closeBucket(createAttempt(bucket.getId(), bucket.getAttempt())),
                               propose.apply(Command.newBuilder().setPurgeObjects(purge)));
                         }));
   }
 
-  private CompletableFuture<CommandResult> closeBucket(long bucketId, long attempt) {
-    return propose.apply(
-        Command.newBuilder()
-            .setCloseBucket(BucketAttempt.newBuilder().setBucketId(bucketId).setAttempt(attempt)));
+  private CompletableFuture<CommandResult> closeBucket(BucketAttempt attempt) {
+    return propose.apply(Command.newBuilder().setCloseBucket(attempt));
+  }
+
+  private static BucketAttempt createAttempt(long bucketId, long attempt) {
+    return BucketAttempt.newBuilder().setBucketId(bucketId).setAttempt(attempt).build();
   }
 
   private List<DeletedBucket> listDeletedBuckets(ClusterSnapshot snapshot) {

@@ -185,7 +185,7 @@ public final class ResumeRecovery implements Cancellable {
    */
   private CompletableFuture<ClusterSnapshot> repeatAttempts() {
     if (!awaitsMapLeader()) {
-      return buckets.repeatAttempts().exceptionally(_ -> view.getSnapshot());
+      return buckets.repeatAttempts().exceptionallyCompose(_ -> buckets.closeUnconfirmedBuckets());
     }
     var newest = new CompletableFuture<ClusterSnapshot>();
     repeatUntilTrue(() -> buckets.repeatAttempts().thenApply(newest::complete));

@@ -29,6 +29,7 @@ import io.homeward.shard.leader.bucket.MapDrivenTask;
 import io.homeward.shard.state.ObjectFragments;
 import io.homeward.shard.state.StoredVersion;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,6 +70,9 @@ public final class StandbyRepair implements Cancellable {
   /** The standbys for whose sake the running scan has started. */
   private Set<Long> unscannedIds = Set.of();
 
+  /** The standbys of which the running scan has failed to repair a page. They get another. */
+  private final Set<Long> failedIds = new HashSet<>();
+
   /** Null between two scans. */
   private @Nullable ByteString cursor;
 
@@ -91,7 +95,7 @@ public final class StandbyRepair implements Cancellable {
   /** Returns whether the standby may have lost bytes that it does not await yet. */
   public boolean isRepairing(long standbyId) {
     return attachmentsByStandbyId.containsKey(standbyId)
-        ? unscannedIds.contains(standbyId)
+        ? unscannedIds.contains(standbyId) || failedIds.contains(standbyId)
         : !lostExtentIds.isEmpty() || hasForcedResume();
   }
 
@@ -153,7 +157,10 @@ public final class StandbyRepair implements Cancellable {
               unscannedIds =
                   lostExtentIds.containsAll(extentIds)
                       ? attachments.entrySet().stream()
-                          .filter(entry -> needsScan(entry.getKey(), entry.getValue(), extentIds))
+                          .filter(
+                              entry ->
+                                  unscannedIds.contains(entry.getKey())
+                                      || needsScan(entry.getKey(), entry.getValue(), extentIds))
                           .map(Map.Entry::getKey)
                           .collect(Collectors.toSet())
                       : attachments.keySet();
@@ -192,15 +199,33 @@ public final class StandbyRepair implements Cancellable {
         .thenCompose(
             page ->
                 Futures.collectAll(
-                        primaries.stream().map(primary -> repairVersions(primary, page)).toList())
+                        primaries.stream().map(primary -> repairOrPostpone(primary, page)).toList())
                     .thenRun(() -> continueScan(page.nextCursor())));
   }
 
   private void continueScan(ByteString nextCursor) {
     cursor = nextCursor.isEmpty() ? null : nextCursor;
     if (cursor == null) {
-      unscannedIds = Set.of();
+      unscannedIds = Set.copyOf(failedIds);
+      failedIds.clear();
     }
+  }
+
+  /** A primary that does not answer delays no other bucket's standby. */
+  private CompletableFuture<Void> repairOrPostpone(Bucket primary, ObjectFragments page) {
+    long standbyId = primary.getSettings().getStandby().getId();
+    return failedIds.contains(standbyId)
+        ? completedFuture(null)
+        : repairVersions(primary, page)
+            .exceptionally(
+                failure -> {
+                  LOG.warn(
+                      "The repair of the standby of bucket={} will be repeated: {}",
+                      primary.getName(),
+                      Futures.unwrap(failure).toString());
+                  failedIds.add(standbyId);
+                  return null;
+                });
   }
 
   private CompletableFuture<Void> repairVersions(Bucket primary, ObjectFragments page) {

@@ -1,0 +1,188 @@
+package io.homeward.cluster.map;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.Empty;
+import io.homeward.cluster.ClusterMethods;
+import io.homeward.cluster.ClusterSettings;
+import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.MapSpread;
+import io.homeward.common.ClockRates;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Region;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.TrafficClass;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps an index node from serving the buckets of a home that was removed by force while it was cut
+ * off. The node gets a lease, counted from when it asked, from most nodes of any other region. The
+ * removal asks all those regions, and waits until their last grants have expired. Runs on the
+ * client's scheduler.
+ */
+public final class HomeLease {
+  /** The options of all calls about the lease. */
+  public static final CallOptions OPTIONS =
+      new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(2));
+
+  private static final Logger LOG = LoggerFactory.getLogger(HomeLease.class);
+  private static final int RENEWALS_PER_DURATION = 20;
+
+  /**
+   * Bridges the time from the map that enables leases to the first grant. It is below any lease.
+   */
+  private static final Duration INITIAL_DURATION = Duration.ofSeconds(8);
+
+  /** Whether the home needs a lease according to {@code snapshot}. */
+  private record Requirement(ClusterSnapshot snapshot, boolean needsLease) {}
+
+  private final String homeRegion;
+  private final MapCopy copy;
+  private final ClusterSettings settings;
+  private final RpcClient client;
+  private final Scheduler scheduler;
+
+  private volatile Requirement requirement;
+  private volatile long expiryNanos;
+  private long nextRenewalNanos;
+  private boolean hasWarned;
+
+  public HomeLease(String homeRegion, MapCopy copy, ClusterSettings settings, RpcClient client) {
+    this.homeRegion = homeRegion;
+    this.copy = copy;
+    this.settings = settings;
+    this.client = client;
+    scheduler = client.getScheduler();
+    requirement = createRequirement(copy.getSnapshot());
+    expiryNanos = scheduler.getNanoTime();
+    nextRenewalNanos = expiryNanos;
+  }
+
+  /** Returns whether homes obtain leases. */
+  public static boolean isEnabled(ClusterSnapshot snapshot) {
+    return snapshot.featureVersion() >= FeatureVersion.V5
+        && snapshot.getHomeRegionNames().size() > 1;
+  }
+
+  /** Returns the regions with nodes, except the homes whose removal is pending. */
+  public static List<String> listGrantingRegions(ClusterSnapshot snapshot) {
+    return snapshot.getRegionNames().stream()
+        .filter(name -> getRemovalVersion(snapshot, name) == 0)
+        .toList();
+  }
+
+  /** Returns the map version since which {@code region} gets no lease, or 0. */
+  public static long getRemovalVersion(ClusterSnapshot snapshot, String region) {
+    return snapshot.findRegion(region).map(Region::getRemovalVersion).orElse(0L);
+  }
+
+  /** Any thread may call it. */
+  boolean allowsServing() {
+    Requirement current = requirement;
+    ClusterSnapshot snapshot = copy.getSnapshot();
+    if (current.snapshot() != snapshot) {
+      current = createRequirement(snapshot);
+      requirement = current;
+    }
+    return !current.needsLease() || !getRemainingDuration().isZero();
+  }
+
+  Duration getRemainingDuration() {
+    return Duration.ofNanos(Math.max(0, expiryNanos - scheduler.getNanoTime()));
+  }
+
+  /**
+   * Call it every second. A home renews its lease before a move of the map's voters requires one.
+   */
+  public CompletableFuture<?> renewIfDue() {
+    ClusterSnapshot snapshot = copy.getSnapshot();
+    long startNanos = scheduler.getNanoTime();
+    if (!isEnabled(snapshot)) {
+      extendLease(startNanos, INITIAL_DURATION.toMillis());
+    }
+    if (!isEnabled(snapshot) || startNanos - nextRenewalNanos < 0) {
+      return completedFuture(null);
+    }
+    return Futures.collectAll(
+            snapshot.getRegionNames().stream()
+                .map(region -> askRegion(snapshot, region, startNanos))
+                .toList())
+        .thenRun(this::warnOfExpiry);
+  }
+
+  /**
+   * A node of this home passes on the rest of its own lease, which a restart would otherwise end.
+   */
+  private CompletableFuture<?> askRegion(ClusterSnapshot snapshot, String region, long startNanos) {
+    List<Node> nodes = snapshot.getNodes(region);
+    List<Long> grantedMillis = new ArrayList<>();
+    return Futures.collectAll(
+        nodes.stream()
+            .map(
+                node ->
+                    client
+                        .call(
+                            node.getId(),
+                            ClusterMethods.GRANT_HOME_LEASE,
+                            Empty.getDefaultInstance(),
+                            OPTIONS)
+                        .thenAccept(
+                            millis -> {
+                              if (region.equals(homeRegion)) {
+                                extendLease(startNanos, millis.getValue());
+                              } else if (millis.getValue() > 0) {
+                                grantedMillis.add(millis.getValue());
+                                if (2 * grantedMillis.size() > nodes.size()) {
+                                  recordGrant(startNanos, Collections.min(grantedMillis));
+                                }
+                              }
+                            })
+                        .exceptionally(_ -> null))
+            .toList());
+  }
+
+  private void recordGrant(long startNanos, long grantedMillis) {
+    extendLease(startNanos, grantedMillis);
+    nextRenewalNanos =
+        startNanos + Duration.ofMillis(grantedMillis).toNanos() / RENEWALS_PER_DURATION;
+  }
+
+  /** {@code grantedMillis} is measured by another node's clock. */
+  private void extendLease(long startNanos, long grantedMillis) {
+    long endNanos =
+        startNanos + ClockRates.getMinElapsedNanos(Duration.ofMillis(grantedMillis).toNanos());
+    if (endNanos - expiryNanos > 0) {
+      expiryNanos = endNanos;
+    }
+  }
+
+  private void warnOfExpiry() {
+    boolean isExpired = !allowsServing();
+    if (isExpired && !hasWarned) {
+      LOG.warn(
+          "This node serves no bucket of region={} until most nodes of another region grant it a lease."
+              + " If all others are gone for good, set membership.requires_home_lease to false",
+          homeRegion);
+    }
+    hasWarned = isExpired;
+  }
+
+  /** A home without which the map has no quorum cannot be removed. */
+  private Requirement createRequirement(ClusterSnapshot snapshot) {
+    return new Requirement(
+        snapshot,
+        settings.requiresHomeLease()
+            && isEnabled(snapshot)
+            && MapSpread.hasQuorumWithout(snapshot, homeRegion));
+  }
+}
