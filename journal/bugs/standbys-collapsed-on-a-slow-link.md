@@ -12,6 +12,7 @@ they took longer than their timeouts, of 3.5 s and 55 s, and the repetitions que
 **Fix.** A node has one `SharedWindow` per link for rows and one for bytes, in which the buckets and shards take turns. It settles at
 what the link delivers in 1 s and 2 s. A page of rows is at most half of the window. A background stream has no timeout of its own.
 A node's copiers also divide one allowance of queued rows and of polls, and a home's standbys one of calls for checkpoints.
+So do the checks by the map's leader, which `ManyStandbysSimulationTest` saw only once another change had moved that leader.
 
 **Test.** `ManyStandbysSimulationTest` and `SharedWindowTest`.
 

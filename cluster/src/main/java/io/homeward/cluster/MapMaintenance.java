@@ -19,6 +19,7 @@ import io.homeward.protocol.cluster.AccessKey;
 import io.homeward.protocol.cluster.Bucket;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,9 @@ final class MapMaintenance {
   /** A deletion attempt is left to its coordinator for this many rounds. */
   private static final int DELETION_TAKEOVER_ROUND_COUNT = 6;
 
+  /** The unpaced calls to primaries' shards in one round. With more standbys, they take turns. */
+  private static final int MAX_ROUND_CALL_COUNT = 48;
+
   private record DeletionAttempt(long bucketId, long number) {}
 
   private final ClusterSettings settings;
@@ -46,6 +50,7 @@ final class MapMaintenance {
   private final CopyReconciler reconciler;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private Map<DeletionAttempt, Integer> deletionRoundCounts = Map.of();
+  private int nextPrimaryIndex;
 
   MapMaintenance(
       ClusterSettings settings,
@@ -84,12 +89,9 @@ final class MapMaintenance {
         tasks.startUnlessRunning(
             "finish the failover of bucket=" + bucket.getName(),
             () -> failover.finishAttempt(bucket));
-      } else if (Standbys.hasStandby(bucket)) {
-        tasks.startUnlessRunning(
-            "check the standby of bucket=" + bucket.getName(),
-            () -> standbys.maintainStandby(bucket));
       }
     }
+    checkStandbys(snapshot);
     for (AccessKey key : snapshot.getMap().getAccessKeysList()) {
       if (ClusterSnapshot.isExpired(key, epochMillis)) {
         tasks.startUnlessRunning(
@@ -115,6 +117,23 @@ final class MapMaintenance {
         .findFirst()
         .or(planner::findSpreadingMove)
         .ifPresent(move -> replaceVoter("replace a voter", move));
+  }
+
+  private void checkStandbys(ClusterSnapshot snapshot) {
+    List<Bucket> primaries =
+        snapshot.getBuckets().stream()
+            .filter(Standbys::hasStandby)
+            .filter(bucket -> bucket.getSettings().getStandby().getFailoverAttempt() == 0)
+            .toList();
+    int callCount = 0;
+    for (int count = 0; count < primaries.size() && callCount < MAX_ROUND_CALL_COUNT; count++) {
+      nextPrimaryIndex %= primaries.size();
+      Bucket primary = primaries.get(nextPrimaryIndex++);
+      callCount += snapshot.getShards(primary.getHomeRegion()).size();
+      tasks.startUnlessRunning(
+          "check the standby of bucket=" + primary.getName(),
+          () -> standbys.maintainStandby(primary));
+    }
   }
 
   private void abortStalledDeletions(ClusterSnapshot snapshot) {
