@@ -60,3 +60,25 @@ Faster code gains less than it should. The loops' wake-ups rose with each gain, 
 
 Each upload asked every node of its home whether its index is full: 0.4% of the nearby CPU with 8 such nodes, and there are 27 at full size.
 The health table now keeps the set of those nodes.
+
+## What failed, or was not built
+
+| Attempt | Result |
+|---|---|
+| Timer slack of 0.5 and 1 ms on the loops, so that timers share the wake-ups of sockets | Switched in one cluster, at 4,000 uploads/s of 4 KB. The loops took 635, 601 and 503 µs without it, 600, 550 and 551 with 0.5 ms, and 607 and 508 with 1 ms. The machine's speed varied more, and the wake-ups did not fall. |
+| Each data loop pinned to a core | 640 and 515 µs in the same series |
+| Paced writes of up to 8 ms while the link has room | Two regions side by side, 100 uploads/s of 750 KB each, once: the sending thread took 1,730 against 2,068 µs, which is 1% of the total. Not kept, since it lengthens the link's bursts and does nothing for a full link. |
+| A faster coder | It codes 15 GB/s of cached bytes with AVX-512, and 6.5 with AVX2. Coding takes 0.9% of a nearby node whose batches are coded. |
+| A TLS record layer of our own | Not built. BoringSSL's copies are 1.6% of all CPU, and Netty's handler about 4%. |
+| Files whose blocks are allocated as written, by `FALLOC_FL_WRITE_ZEROES` | These devices do not support it. |
+| Longer appends for the copy home | We guessed that they were 170 KB. A unit is a whole stripe, so they already have up to 512 KiB. |
+
+## What stands in the way
+
+**A loop's cost per upload follows its rate, not its code.** On the quiet machine, a node's loops took 0.58 cores for 800 uploads/s of 4 KB:
+2.5 wake-ups of 290 µs each per upload. At 4,000/s of 1 KB they [take 150 µs](run-to-completion.md) per upload, since a pass then handles several.
+The likely cause is instruction cache misses, but these machines have no performance counters to show it. Only waiting makes uploads share passes
+and messages at a lower rate, and that costs latency.
+
+**750 KB on 12 ms** is out of reach of the data path alone. At 150 uploads/s, the index's threads took 5.8 of 21.6 ms, and the home's gateways and the pacer 2.4,
+none of which follows the bytes. MD5, TLS, sockets, copies and disk calls on the nearby nodes took about 4.4.
