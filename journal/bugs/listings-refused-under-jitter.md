@@ -8,7 +8,7 @@ Found by an independent tester, a model that wrote none of the code.
 The uploads were refused because [every delay counted as a queue](../decisions/delays-without-load.md).
 
 **Fix.** A yielding flow whose queue is half a second old and still grows tries a higher limit before it sheds. Its target becomes the standing delay plus 100 ms, and its limit grows quickly while the index reports no queue.
-A fixed pool of connections does not grow, and keeps yielding.
+A fixed pool of connections does not grow, and keeps yielding. A flow that has shed makes no such attempt for 30 s.
 
 **Tried.**
 
@@ -18,7 +18,8 @@ A fixed pool of connections does not grow, and keeps yielding.
 | Only a delay that has stood for 500 ms lowers its limit | The model passed, but its delay never stood above the usual one. The real case still failed. |
 | The higher target alone | Real: 236 of 2,400 refused. Model with a changing level of delay: 11 of 80 seeds failed, since a limit of two grows too slowly. |
 | Also the quick increase, whatever the index reports | Model: 2,284 uploads refused at the onset of a storm of reads |
-| **The quick increase only while the index's delay is below 50 ms** | Model: none of 80 seeds fails. Real: none of 2,400 listings and 10,000 uploads refused, in one run. |
+| The quick increase only while the index's delay is below 50 ms | Model: none of 80 seeds fails. Real: none of 2,400 listings and 10,000 uploads refused. But a storm just above the capacity alternates between queueing and shedding, and kept the higher target: the uploads' p99 was +208 against +94, and +473 against +79 in the model. |
+| **The higher target too only then, and not after shedding** | Model: none of 80 seeds fails. Beside 1.2, 1.5 and 2 times the capacity the uploads' p99 is +156, +119 and +170, against +79, +258 and +89 without any attempt. |
 
 **Cost.** Until a storm of reads sheds, which takes 1 to 2 s, it may add up to 300 ms to the uploads' delay.
 

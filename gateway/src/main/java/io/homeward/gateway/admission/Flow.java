@@ -66,15 +66,6 @@ final class Flow {
    */
   private static final double MIN_YIELDING_REFUSED_SHARE = 0.4;
 
-  /**
-   * What a flow that yields may add to the standing delay instead, while it falls behind. It
-   * thereby finds out, before it sheds, whether that delay comes from elsewhere.
-   */
-  private static final double CATCH_UP_MARGIN_SECONDS = 0.1;
-
-  /** A longer delay in the index is a real queue, which a quick increase would make overshoot. */
-  private static final long MAX_CATCH_UP_INDEX_DELAY_NANOS = Duration.ofMillis(50).toNanos();
-
   /** The open requests of a fixed pool of connections vary by less than this factor. */
   private static final double MIN_GROWTH_FACTOR = 1.1;
 
@@ -132,7 +123,7 @@ final class Flow {
   private final DecayingSum usualAdmissions = new DecayingSum(Duration.ofSeconds(10));
   private final DecayingSum completions = new DecayingSum(Duration.ofSeconds(1));
   private final ToleratedDelay toleratedDelay = new ToleratedDelay();
-  private final DecayingMaximum catchUpTargetSeconds = new DecayingMaximum(Duration.ofSeconds(12));
+  private final CatchUpTarget catchUp = new CatchUpTarget();
   private final SlidingMinimum minOpenCount = new SlidingMinimum();
   private final RefusalStormDetector stormDetector = new RefusalStormDetector();
   private final DelayMeter usualDelay = new DelayMeter(Duration.ofMinutes(1));
@@ -294,12 +285,14 @@ final class Flow {
         isYielding ? Math.max(delaySeconds, load.writes().getDelaySeconds()) : delaySeconds;
     standingDelay.record(limitingSeconds, nowNanos, STANDING_DELAY_NANOS);
     minOpenCount.record(getOpenCount(), nowNanos, STANDING_DELAY_NANOS);
-    if (isYielding && isFallingBehind(nowNanos)) {
-      catchUpTargetSeconds.record(standingDelay.getMinimum() + CATCH_UP_MARGIN_SECONDS, nowNanos);
-      if (limitingSeconds < MAX_TARGET_SECONDS
-          && delayNanos - nearbyNanos < MAX_CATCH_UP_INDEX_DELAY_NANOS) {
-        limit.increaseQuickly(elapsedSeconds);
-      }
+    if (isShedding(nowNanos)) {
+      catchUp.recordShedding(nowNanos);
+    }
+    if (isYielding
+        && isFallingBehind(nowNanos)
+        && catchUp.tryRaiseTarget(standingDelay.getMinimum(), delayNanos - nearbyNanos, nowNanos)
+        && limitingSeconds < MAX_TARGET_SECONDS) {
+      limit.increaseQuickly(elapsedSeconds);
     } else if (!isYielding && hasExcess && load.isBelowCapacity()) {
       toleratedDelay.confirmDelay(standingDelay.getMinimum(), nowNanos);
     }
@@ -347,8 +340,7 @@ final class Flow {
    * not.
    */
   private boolean isFallingBehind(long nowNanos) {
-    return !isShedding(nowNanos)
-        && hasWaitingRequests()
+    return hasWaitingRequests()
         && getLongestWaitNanos(nowNanos) > STANDING_DELAY_NANOS
         && getOpenCount() > MIN_GROWTH_FACTOR * minOpenCount.getMinimum();
   }
@@ -391,10 +383,7 @@ final class Flow {
 
   private double getYieldingTargetSeconds(long nowNanos) {
     double targetSeconds = load.writes().usualDelaySeconds() + YIELDING_MARGIN_SECONDS;
-    if (!isShedding(nowNanos)) {
-      targetSeconds = Math.max(targetSeconds, catchUpTargetSeconds.getValue(nowNanos));
-    }
-    return Math.min(MAX_TARGET_SECONDS, targetSeconds);
+    return Math.min(MAX_TARGET_SECONDS, Math.max(targetSeconds, catchUp.getSeconds(nowNanos)));
   }
 
   private double getQueueTargetSeconds() {

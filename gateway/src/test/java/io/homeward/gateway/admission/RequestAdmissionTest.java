@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Ten event loops send requests to one first-come, first-served server that is 180 ms away, in
@@ -90,6 +91,24 @@ class RequestAdmissionTest {
     assertThat(bystander.refusedCount).isZero();
     assertThat(bystander.getExcessMillis(99)).isLessThan(90);
     assertThat(storm.getGoodput() * getCost(kind)).isGreaterThan(0.8 * (CAPACITY - 1000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1.2, 1.5, 2})
+  void shieldsUploadsFromListingsThatAlternateBetweenQueueingAndShedding(double loadFactor) {
+    capacity = 4 * CAPACITY;
+    var bystander = new Client("bystander", RequestKind.WRITE, 200);
+    runFor(20);
+    var lister =
+        new Client(
+            "lister", RequestKind.LISTING, loadFactor * capacity / getCost(RequestKind.LISTING));
+    runFor(10);
+
+    bystander.restart(200);
+    lister.restart(lister.rate);
+    runFor(20);
+    assertThat(bystander.getExcessMillis(50)).isLessThan(90);
+    assertThat(bystander.getExcessMillis(99)).isLessThan(300);
   }
 
   @Test
