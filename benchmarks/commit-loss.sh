@@ -45,6 +45,7 @@ for rate; do
       | "\($name) p50=\($put.p50_ms | format_excess) p99=\($put.p99_ms | format_excess) "
       + "p99.9=\($put.p999_ms | format_excess) cpu_ms=\($cpu / .total_upload_count * 1000 | round / 1000)"' \
       "$result_file"
+    warn_if_saturated "$result_file"
   done
   run_homeward dev link sin usw --loss 0% >/dev/null
 done

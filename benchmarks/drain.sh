@@ -113,6 +113,7 @@ wait
 if [[ -f $small_result ]]; then
   jq -r '.operations.put | "small uploads: \(.failure_count) of \(.count) failed, "
     + "p50 \(.p50_ms) ms, p99 \(.p99_ms) ms, longest wait \(.max_ms) ms"' "$small_result"
+  warn_if_saturated "$small_result"
   uploaded_bytes=$((uploaded_bytes + $(jq .uploaded_bytes "$small_result")))
 fi
 if [[ -f $reader_result ]]; then

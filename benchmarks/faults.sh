@@ -66,6 +66,7 @@ measure_fault() {
   fault_time=$(date --utc +%T.%3N)
   inject_fault "${1%:*}" "$pid"
   wait
+  warn_if_saturated "$cluster_directory/result.json"
   jq -r --arg fault "$1 ($node at $fault_time)" '.operations.put as $put
     | "\($fault): \($put.failure_count) of \($put.count) failed, p50 \($put.p50_ms), p99 \($put.p99_ms) ms; "
     + "longest in each second: \([.upload_timeline[].max_ms | round] | join(" "))"' "$cluster_directory/result.json"

@@ -74,6 +74,11 @@ run_homeward() {
   "$command" "$@" --dir "$cluster_directory"
 }
 
+# Prints a warning if the result in file $1 came from a saturated load generator or link simulator.
+warn_if_saturated() {
+  jq -r '.tools.saturated[] | "SATURATED \(.): the latencies contain its queue"' "$1"
+}
+
 # Returns once every acknowledged byte is home, or fails after $1 seconds (default: 600).
 wait_for_drain() {
   local deadline=$((SECONDS + ${1:-600}))

@@ -17,7 +17,8 @@ node=sin-6
 print_p99() {
   "$homeward" bench "${@:3}" --dir "$client_directory" --warm-up 3s --duration 10s | tail -n 1 |
     jq -j --arg name "$1" --arg operation "$2" \
-      '.operations[$operation] | "\($name) p99=\(.p99_ms) failed=\(.failure_count); "'
+      '(.tools.saturated | map(" SATURATED " + .) | add // "") as $warning
+      | .operations[$operation] | "\($name) p99=\(.p99_ms) failed=\(.failure_count)\($warning); "'
 }
 
 measure_interval() {
