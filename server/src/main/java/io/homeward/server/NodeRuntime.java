@@ -36,6 +36,7 @@ import io.homeward.rpc.TrafficClass;
 import io.homeward.rpc.tls.NodeTls;
 import io.homeward.rpc.transport.RpcNode;
 import io.homeward.rpc.transport.RpcNodeOptions;
+import io.homeward.s3.S3WarmUp;
 import io.homeward.s3.http.ReloadingTlsContext;
 import io.homeward.server.config.NodeConfig;
 import io.homeward.server.config.NodeRole;
@@ -277,6 +278,9 @@ public final class NodeRuntime implements AutoCloseable {
         new UpgradeBarrier(
             nodeId, mapCopy, controlClient, rpc, directory::raiseFormatVersion, createRandom());
     rpc.start();
+    if (config.hasRole(NodeRole.GATEWAY)) {
+      S3WarmUp.start(() -> new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+    }
     List<Integer> peerNodeIds = config.cluster().readPeers().stream().map(Peer::nodeId).toList();
     barrier.pass(directory.getFormatVersion(), peerNodeIds).join();
 
