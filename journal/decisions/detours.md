@@ -128,7 +128,7 @@ So 1.2 s is still missed towards home. The design's budget is about 0.9 s, so th
 (`index_link`), so admission, the disks and consensus are ruled out. With a quarter of the uploads and of the bandwidth, the copies fill the hops just as well, but the p50 was 337 ms, and the pacers of both
 hops mostly saw queues below 15 ms. So it depends on the absolute rate, not on the link's use.
 
-The cause is **open**, because no further quiet run was available. Two explanations fit:
+Two explanations fit, and [later runs](measuring-tools.md) point to the first:
 
 - The link simulator's one thread is saturated, since it carries both hops and four crossings per commit. With the transport alone on starved CPUs, small calls took 400 to 1,200 ms on a detour that
   carried under half of its rate. The pacer ignores stalls by design, and went on growing.
