@@ -10,6 +10,8 @@ and 20 had their previous version, with a clean `fsck`. `shard import` on a rema
 **Fix.** The procedure imports whenever three or more index nodes are removed, and `status` names those voters before the consent. The import replaces a restored node's replica by a later one,
 and succeeds if there is none. It still leaves a node that was not restored alone.
 
-**Not built.** `force-resume --accept-data-loss` still resumes without the import, since the backups may be gone. A refusal would need a further flag, and a record of an import that found nothing later.
+A warning alone left the loss one documented command away, so `force-resume` now refuses while most of the voters in a waiting group's logs are removed and not imported.
+An import records its sources' node ids in `imported-nodes/`, even if it finds nothing later, and the node reports them. `--without-import` is for backups that are gone.
+If no restored voter is left, no log names the removed ones, and nothing is refused.
 
-**Test.** `ImportedReplicaTest.aRestoredVoterTakesTheCommitsThatOnlyRemovedVotersHave`.
+**Test.** `ImportedReplicaTest.aRestoredVoterTakesTheCommitsThatOnlyRemovedVotersHave`, `RemovedVotersTest` and `IndexImportTest.recordsASourceWithoutALaterReplica`.

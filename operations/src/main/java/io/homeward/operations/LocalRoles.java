@@ -3,6 +3,7 @@ package io.homeward.operations;
 import io.homeward.cluster.view.DiskUsage;
 import io.homeward.protocol.operations.MasterKeyState;
 import io.homeward.shard.client.witness.LossDetector;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -19,4 +20,5 @@ public record LocalRoles(
     LossDetector lossDetector,
     Supplier<CompletableFuture<MasterKeyState>> masterKeys,
     Runnable clearMemoryCaches,
-    Supplier<String> clockFault) {}
+    Supplier<String> clockFault,
+    List<Integer> importedNodeIds) {}

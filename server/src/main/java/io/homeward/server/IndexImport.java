@@ -2,19 +2,28 @@ package io.homeward.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Ints;
 import io.homeward.cluster.map.FileMapStore;
+import io.homeward.common.PrivateFiles;
 import io.homeward.consensus.disk.ReplicaImporter;
 import io.homeward.rpc.HistoryGuard;
 import io.homeward.server.config.NodeConfig;
 import io.homeward.server.config.NodeRole;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** Imports index replicas from copies of other nodes' data directories into a stopped node. */
 public final class IndexImport {
+  /** Has an empty file for each source, whose name is its node id. */
+  private static final String RECORDS_NAME = "imported-nodes";
+
   private IndexImport() {}
 
   public static ReplicaImporter.Result importReplicas(NodeConfig config, List<Path> sources)
@@ -27,6 +36,7 @@ public final class IndexImport {
         DataDirectory.open(config.dataDirectory(), clusterId, config.node().id())) {
       Set<Long> historyIds = new HashSet<>(Set.of(readHistoryId(config.dataDirectory())));
       int formatVersion = 0;
+      List<Integer> sourceNodeIds = new ArrayList<>();
       for (Path source : sources) {
         DataDirectory.Identity identity = DataDirectory.readIdentity(source);
         checkArgument(
@@ -42,13 +52,35 @@ public final class IndexImport {
             "directory=%s belongs to another founding of the cluster",
             source);
         formatVersion = Math.max(formatVersion, identity.formatVersion());
+        sourceNodeIds.add(identity.nodeId());
       }
       directory.raiseFormatVersion(formatVersion);
-      return ReplicaImporter.importReplicas(
-          directory.createSubdirectory(DataDirectory.CONSENSUS_NAME),
-          config.consensus(),
-          sources.stream().map(source -> source.resolve(DataDirectory.CONSENSUS_NAME)).toList());
+      ReplicaImporter.Result result =
+          ReplicaImporter.importReplicas(
+              directory.createSubdirectory(DataDirectory.CONSENSUS_NAME),
+              config.consensus(),
+              sources.stream()
+                  .map(source -> source.resolve(DataDirectory.CONSENSUS_NAME))
+                  .toList());
+      if (result.omissions().isEmpty()) {
+        Path records = directory.createSubdirectory(RECORDS_NAME);
+        for (int nodeId : sourceNodeIds) {
+          PrivateFiles.write(records.resolve(String.valueOf(nodeId)), "");
+        }
+      }
+      return result;
     }
+  }
+
+  /** Returns the source nodes of all complete imports, even of those that found nothing later. */
+  static List<Integer> readImportedNodeIds(Path dataDirectory) throws IOException {
+    Path records = dataDirectory.resolve(RECORDS_NAME);
+    return Files.isDirectory(records)
+        ? MoreFiles.listFiles(records).stream()
+            .map(file -> Ints.tryParse(String.valueOf(file.getFileName())))
+            .filter(Objects::nonNull)
+            .toList()
+        : List.of();
   }
 
   private static long readHistoryId(Path dataDirectory) {

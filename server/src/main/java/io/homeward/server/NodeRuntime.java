@@ -150,7 +150,8 @@ public final class NodeRuntime implements AutoCloseable {
                         () ->
                             CompletableFuture.completedFuture(MasterKeyState.getDefaultInstance())),
             () -> sharedReadState.clearCaches(services.getControlLoop().scheduler().getNanoTime()),
-            describeClockFault));
+            describeClockFault,
+            IndexImport.readImportedNodeIds(config.dataDirectory())));
     LOG.info(
         "Started node {} in region {} with roles {}",
         config.node().name(),

@@ -43,6 +43,21 @@ class IndexImportTest {
   }
 
   @Test
+  void recordsASourceWithoutALaterReplica() throws IOException {
+    NodeConfig config = createConfig();
+    Path source = root.resolve("removed");
+    try (var data = DataDirectory.open(source, "cluster", 4);
+        var disk = new NodeDisk(data.prepareConsensusDirectory(), ConsensusSettings.DEFAULTS)) {
+      disk.openGroup(GROUP_ID, _ -> {});
+    }
+    assertThat(IndexImport.readImportedNodeIds(config.dataDirectory())).isEmpty();
+
+    assertThat(IndexImport.importReplicas(config, List.of(source)).sourcesByGroupId()).isEmpty();
+
+    assertThat(IndexImport.readImportedNodeIds(config.dataDirectory())).containsExactly(4);
+  }
+
+  @Test
   void refusesDivergedCopiesOfTwoHistories() throws IOException {
     List<Path> copies = List.of(createDivergedCopy(7), createDivergedCopy(8));
 

@@ -5,8 +5,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.homeward.cli.NodeConfigOption;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.operations.api.AdminClient;
+import io.homeward.operations.api.AdminMessages.ClusterResume;
 import io.homeward.operations.api.AdminMessages.Empty;
-import io.homeward.operations.api.AdminMessages.GroupId;
+import io.homeward.operations.api.AdminMessages.GroupResume;
 import io.homeward.operations.api.AdminMessages.VoterMove;
 import io.homeward.operations.api.AdminMethods;
 import io.homeward.operations.api.Progress;
@@ -135,6 +136,11 @@ public final class ShardCommands {
         description = "With shard 0: replace the map's voters in regions that are gone for good.")
     private boolean isWithoutMajority;
 
+    @Option(
+        names = "--without-import",
+        description = "Resume although most voters are removed, and their backups are gone.")
+    private boolean isWithoutImport;
+
     @Override
     Progress runStep(AdminClient client, long checkpoint) {
       checkArgument(
@@ -148,8 +154,8 @@ public final class ShardCommands {
         return client.call(AdminMethods.RECOVER_MAP, new Empty());
       }
       return groupId == null
-          ? client.call(AdminMethods.FORCE_RESUME_ALL, new Empty())
-          : client.call(AdminMethods.FORCE_RESUME, new GroupId(groupId));
+          ? client.call(AdminMethods.FORCE_RESUME_ALL, new ClusterResume(isWithoutImport))
+          : client.call(AdminMethods.FORCE_RESUME, new GroupResume(groupId, isWithoutImport));
     }
   }
 }

@@ -63,8 +63,15 @@ public final class AdminMessages {
   /** The settings of a bucket that the S3 API does not cover. */
   public record BucketSettings(String bucket, boolean shipHomeFirst) {}
 
-  /** Names a consensus group: 0 for the map, or a shard. */
-  public record GroupId(int groupId) {}
+  /**
+   * Resumes a consensus group by force: 0 for the map, or a shard.
+   *
+   * @param withoutImport accepts the loss of what only the group's removed voters have
+   */
+  public record GroupResume(int groupId, boolean withoutImport) {}
+
+  /** Like {@link GroupResume}, for every group. */
+  public record ClusterResume(boolean withoutImport) {}
 
   /** Moves one voter of a group between two nodes. */
   public record VoterMove(int groupId, String from, String to, long checkpoint) {}

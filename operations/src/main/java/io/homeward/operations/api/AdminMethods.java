@@ -7,9 +7,10 @@ import static io.homeward.operations.api.AdminMethod.Kind.RECOVERY;
 import io.homeward.operations.api.AdminMessages.BucketList;
 import io.homeward.operations.api.AdminMessages.BucketName;
 import io.homeward.operations.api.AdminMessages.BucketSettings;
+import io.homeward.operations.api.AdminMessages.ClusterResume;
 import io.homeward.operations.api.AdminMessages.Empty;
 import io.homeward.operations.api.AdminMessages.FsckRequest;
-import io.homeward.operations.api.AdminMessages.GroupId;
+import io.homeward.operations.api.AdminMessages.GroupResume;
 import io.homeward.operations.api.AdminMessages.KeyList;
 import io.homeward.operations.api.AdminMessages.KeyRotation;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
@@ -91,10 +92,11 @@ public final class AdminMethods {
   public static final AdminMethod<BucketName, StandbyStatus> GET_STANDBY_STATUS =
       new AdminMethod<>("/api/buckets/standby", QUERY, BucketName.class, StandbyStatus.class);
 
-  public static final AdminMethod<GroupId, Progress> FORCE_RESUME =
-      new AdminMethod<>("/api/groups/force-resume", RECOVERY, GroupId.class, Progress.class);
-  public static final AdminMethod<Empty, Progress> FORCE_RESUME_ALL =
-      new AdminMethod<>("/api/groups/force-resume-all", RECOVERY, Empty.class, Progress.class);
+  public static final AdminMethod<GroupResume, Progress> FORCE_RESUME =
+      new AdminMethod<>("/api/groups/force-resume", RECOVERY, GroupResume.class, Progress.class);
+  public static final AdminMethod<ClusterResume, Progress> FORCE_RESUME_ALL =
+      new AdminMethod<>(
+          "/api/groups/force-resume-all", RECOVERY, ClusterResume.class, Progress.class);
   public static final AdminMethod<Empty, Progress> RECOVER_MAP =
       new AdminMethod<>("/api/groups/recover-map", RECOVERY, Empty.class, Progress.class);
   public static final AdminMethod<VoterMove, Progress> MOVE_VOTER =

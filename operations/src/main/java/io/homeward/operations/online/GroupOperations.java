@@ -50,9 +50,12 @@ public final class GroupOperations {
 
   public void registerRoutes(AdminRouter router) {
     router.addMethod(AdminMethods.MOVE_VOTER, this::moveVoter);
-    router.addMethod(AdminMethods.FORCE_RESUME, request -> forceResume(List.of(request.groupId())));
     router.addMethod(
-        AdminMethods.FORCE_RESUME_ALL, _ -> forceResume(context.getSnapshot().getGroupIds()));
+        AdminMethods.FORCE_RESUME,
+        request -> forceResume(List.of(request.groupId()), request.withoutImport()));
+    router.addMethod(
+        AdminMethods.FORCE_RESUME_ALL,
+        request -> forceResume(context.getSnapshot().getGroupIds(), request.withoutImport()));
     router.addMethod(
         AdminMethods.REBALANCE,
         _ ->
@@ -155,10 +158,13 @@ public final class GroupOperations {
   }
 
   /** Resumes every group that can be resumed before it refuses for one that cannot. */
-  private Progress forceResume(List<Integer> groupIds) {
+  private Progress forceResume(List<Integer> groupIds, boolean isWithoutImport) {
     groupIds.forEach(this::getPlacement);
     NodeReports reports = NodeReports.collect(context);
     reports.requireSingleHistory(groupIds);
+    if (!isWithoutImport) {
+      reports.requireImport(groupIds);
+    }
     Futures.collectAll(groupIds.stream().map(id -> acceptLoss(reports, id)).toList()).join();
     List<GroupStatus> groups = groupIds.stream().map(reports::describeGroup).toList();
     List<GroupStatus> leaderless = groups.stream().filter(each -> each.leader() == null).toList();

@@ -69,6 +69,7 @@ public final class LocalState {
             .addAllLostCommitShardIds(roles.lossDetector().listLostShardIds())
             .setDivergedCopyCount((int) readGauge(GroupHost.DIVERGED_GAUGE_NAME))
             .setStoredBytes(disk.storedBytes())
+            .addAllImportedNodeIds(roles.importedNodeIds())
             .setIsReadyForUploads(isReadyForUploads(/* homeSelector= */ ""))
             .setIsReadyForReads(isReadyForReads(/* homeSelector= */ ""));
     if (cluster.getMapCopy().hasLostCommits()) {

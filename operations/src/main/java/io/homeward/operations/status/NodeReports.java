@@ -143,15 +143,31 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
         .toList();
   }
 
-  /** Returns the removed nodes that the best log of a waiting group names as its voters. */
+  /** Returns the removed voters in the logs of a waiting group that no node has imported. */
   List<String> listRemovedVoterNames(int groupId) {
     return getReplicas(groupId).values().stream()
-        .filter(replica -> replica.getState().equals(State.AWAITING_CONSENT.name()))
         .flatMap(replica -> replica.getUnavailableNodeIdsList().stream())
         .distinct()
         .filter(snapshot::isRemoved)
+        .filter(
+            id ->
+                states.values().stream()
+                    .noneMatch(state -> state.getImportedNodeIdsList().contains(id)))
         .map(this::getNameOrId)
         .toList();
+  }
+
+  /** Fails if a commit of a group without a leader may be only on removed voters. */
+  public void requireImport(List<Integer> groupIds) {
+    for (int groupId : groupIds) {
+      var group = describeGroup(groupId);
+      List<String> nodeNames = listRemovedVoterNames(groupId);
+      checkArgument(
+          group.leader() != null || nodeNames.size() <= group.voters().size() / 2,
+          "The removed voters %s of shard=%s may have acknowledged writes that the others lack. Run `homeward shard import` with their backups, or add --without-import if those are gone",
+          nodeNames,
+          groupId);
+    }
   }
 
   /** Returns the running nodes whose replicas have a disk fault, or do not answer their group. */

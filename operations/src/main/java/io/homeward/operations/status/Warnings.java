@@ -200,7 +200,7 @@ final class Warnings {
   private static String describeRemovedVoters(GroupStatus group, List<String> nodeNames) {
     return """
         Group %d was restored, and its removed voters %s may have acknowledged writes that the \
-        others lack. Run `homeward shard import` with their backups, unless you have, and then \
+        others lack. Run `homeward shard import` with their backups, and then \
         `homeward shard force-resume --accept-data-loss`.\
         """
         .formatted(group.id(), nodeNames);
