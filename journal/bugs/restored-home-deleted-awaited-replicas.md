@@ -12,5 +12,5 @@ Reads, the copier, `lost-keys` and the drains search the storage nodes for an ex
 
 **Test.** `AwaitedBytesSimulationTest.keepsAwaitedReplicasWhoseExtentTheFormerHomeHasLost`.
 
-**Limits.** Until they are copied, `fsck` calls these replicas leaked, `pending_bytes` omits them, and nothing repairs them. Bytes that were appended after the
-backup to an extent that it has as open are still released by the recovery of its session; `lost-keys` lists their objects.
+**Limits.** Until they are copied, `fsck` calls these replicas leaked, `pending_bytes` omits them, and nothing repairs them.
+[Bytes in an extent that the backup has](restored-home-released-awaited-ranges.md) needed another fix.

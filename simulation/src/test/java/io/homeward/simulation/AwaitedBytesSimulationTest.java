@@ -285,6 +285,27 @@ class AwaitedBytesSimulationTest {
     gateway.crash();
     gateway.start(SimulatedNode.DiskState.CURRENT);
     cluster.timeline.runFor(Duration.ofSeconds(10));
+
+    loseLaterWriteInFormerHome(commitCounts);
+
+    assertThat(assessRows()).containsEntry("later", Availability.READABLE);
+    assertThat(listKeys(getAdmin().findRowsAwaitingNodes(listNodeIds("usw")))).contains("later");
+    cluster.dropRules.clear();
+    cluster.waitUntil("the copy", () -> !assessRows().containsKey("later"));
+  }
+
+  @Test
+  void keepsAwaitedBytesThatFollowTheFormerHomesLastCommitInAnExtent() {
+    loseLaterWriteInFormerHome(operator.countCommits("sin"));
+
+    assertThat(assessRows()).containsEntry("later", Availability.READABLE);
+    cluster.dropRules.clear();
+    cluster.waitUntil("the copy", () -> !assessRows().containsKey("later"));
+    operator.adoptVersionsOfPrimary();
+    await(operator.readObject("fra", "later"));
+  }
+
+  private void loseLaterWriteInFormerHome(Map<Integer, Integer> commitCounts) {
     await(operator.putObject("usw", "later"));
     cluster.timeline.runFor(Duration.ofSeconds(2));
     cluster.dropRules.add(cluster.createIsolation("sin"));
@@ -299,11 +320,6 @@ class AwaitedBytesSimulationTest {
     operator.resumeHome("sin", SimulatedNode.DiskState.CURRENT, commitCounts);
     cluster.dropRules.removeLast();
     cluster.timeline.runFor(Duration.ofSeconds(40));
-
-    assertThat(assessRows()).containsEntry("later", Availability.READABLE);
-    assertThat(listKeys(getAdmin().findRowsAwaitingNodes(listNodeIds("usw")))).contains("later");
-    cluster.dropRules.clear();
-    cluster.waitUntil("the copy", () -> !assessRows().containsKey("later"));
   }
 
   private ReplicationAdmin getAdmin() {

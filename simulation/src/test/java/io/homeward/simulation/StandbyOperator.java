@@ -232,6 +232,13 @@ record StandbyOperator(SimulatedCluster cluster, String bucketName) {
     cluster.listNodes(region).forEach(node -> node.start(diskState));
   }
 
+  /** After a rollback, the history has the keys of the bucket's first copy, which may be fenced. */
+  void adoptVersionsOfPrimary() {
+    long primaryId = getPrimary().getId();
+    cluster.histories.recordLoss(
+        key -> cluster.invariants.lookUp(new KeyHistories.ObjectKey(primaryId, key.name())));
+  }
+
   Map<Integer, Integer> countCommits(String region) {
     return Maps.toMap(
         cluster.getNewestSnapshot().getShards(region).stream().map(Shard::getId).toList(),

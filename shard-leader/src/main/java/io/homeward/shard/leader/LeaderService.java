@@ -6,6 +6,7 @@ import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.Terms;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.CatalogCommand;
@@ -15,10 +16,12 @@ import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
+import io.homeward.protocol.index.ShardHeader;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.protocol.index.Write;
 import io.homeward.rpc.Envelope;
+import io.homeward.shard.api.SessionIds;
 import io.homeward.shard.leader.bucket.ExpiryTask;
 import io.homeward.shard.leader.bucket.SettingsFollower;
 import io.homeward.shard.leader.bucket.UsageBackfill;
@@ -322,6 +325,16 @@ final class LeaderService implements AutoCloseable {
     @Override
     public KeyValueReader getLocalState() {
       return group.getLocalState();
+    }
+
+    @Override
+    public boolean mayHaveLostCommits(long sessionId) {
+      long term = group.getLeadership().term();
+      ShardHeader header = ShardQueries.readHeader(group.getLocalState());
+      return Terms.getForcedResumeCount(term) > 0
+          && (header.getIsResuming()
+              || header.getResumeNumber() != Terms.getResumeNumber(term)
+              || SessionIds.getSessionEpoch(sessionId) < header.getMinimumSessionEpoch());
     }
   }
 }

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -87,11 +88,22 @@ public record AwaitedQueue(Bucket primary, Bucket copy, int shardId) {
   public static CompletableFuture<Set<Long>> collectExtentIds(
       ShardRouter router, List<AwaitedQueue> queues, IntPredicate isSourceShard) {
     Set<Long> extentIds = new HashSet<>();
-    return Futures.collectAll(
-            queues.stream()
-                .map(queue -> queue.addExtentIds(router, 0, isSourceShard, extentIds))
-                .toList())
+    return scanFragments(
+            router,
+            queues,
+            fragment -> {
+              if (isSourceShard.test(ExtentIds.getShardId(fragment.getExtentId()))) {
+                extentIds.add(fragment.getExtentId());
+              }
+            })
         .thenApply(_ -> extentIds);
+  }
+
+  /** Passes every fragment that the rows of {@code queues} await to {@code consumer}. */
+  public static CompletableFuture<?> scanFragments(
+      ShardRouter router, List<AwaitedQueue> queues, Consumer<Fragment> consumer) {
+    return Futures.collectAll(
+        queues.stream().map(queue -> queue.scanPages(router, 0, consumer)).toList());
   }
 
   /** Returns the shard of the row's extents. A put or part has them in one home. */
@@ -121,19 +133,16 @@ public record AwaitedQueue(Bucket primary, Bucket copy, int shardId) {
             .build());
   }
 
-  private CompletableFuture<Void> addExtentIds(
-      ShardRouter router, long afterNumber, IntPredicate isSourceShard, Set<Long> extentIds) {
+  private CompletableFuture<Void> scanPages(
+      ShardRouter router, long afterNumber, Consumer<Fragment> consumer) {
     return readRows(router, afterNumber)
         .thenCompose(
             page -> {
               page.getRowsList().stream()
                   .flatMap(row -> row.getFragmentsList().stream())
-                  .map(Fragment::getExtentId)
-                  .filter(extentId -> isSourceShard.test(ExtentIds.getShardId(extentId)))
-                  .forEach(extentIds::add);
+                  .forEach(consumer);
               return page.getHasMore()
-                  ? addExtentIds(
-                      router, page.getRowsList().getLast().getNumber(), isSourceShard, extentIds)
+                  ? scanPages(router, page.getRowsList().getLast().getNumber(), consumer)
                   : completedFuture(null);
             });
   }

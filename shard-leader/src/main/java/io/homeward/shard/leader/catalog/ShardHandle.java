@@ -24,4 +24,7 @@ public interface ShardHandle {
 
   /** Returns the applied rows, which are committed but may be stale. */
   KeyValueReader getLocalState();
+
+  /** Returns whether a forced resume may have lost commits of {@code sessionId}. */
+  boolean mayHaveLostCommits(long sessionId);
 }

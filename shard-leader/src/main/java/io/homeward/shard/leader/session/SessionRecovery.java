@@ -1,5 +1,8 @@
 package io.homeward.shard.leader.session;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.CatalogCommand;
@@ -7,18 +10,22 @@ import io.homeward.protocol.extents.RecoverExtent;
 import io.homeward.protocol.storage.ByteRange;
 import io.homeward.shard.leader.catalog.CatalogLog;
 import io.homeward.shard.leader.catalog.LeaderEnvironment;
+import io.homeward.storage.Placements;
 import io.micrometer.core.instrument.Counter;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Settles the extents of a session that has ended. Once every shard has fenced the session, its
- * owner rows can only shrink, so a range without one, and without a queued release, is garbage.
- * Every step may run twice, and on two leaders at once.
+ * owner rows can only shrink, so a range without one, and without a queued release, is garbage,
+ * unless it is among the {@link AwaitedRanges}. Every step may run twice, and on two leaders at
+ * once.
  */
 public final class SessionRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(SessionRecovery.class);
@@ -39,7 +46,8 @@ public final class SessionRecovery {
     return log.propose(CatalogCommand.newBuilder().setExpireSessionId(sessionId))
         .thenCompose(
             _ -> callAllShards(shardId -> environment.router().fenceSession(shardId, sessionId)))
-        .thenCompose(_ -> settleExtents(sessionId))
+        .thenCompose(_ -> fetchAwaitedRanges(sessionId))
+        .thenCompose(awaited -> settleExtents(sessionId, awaited))
         .thenCompose(_ -> log.propose(CatalogCommand.newBuilder().setForgetSessionId(sessionId)))
         .thenRun(
             () ->
@@ -62,18 +70,35 @@ public final class SessionRecovery {
                     .toList());
   }
 
-  private CompletableFuture<Void> settleExtents(long sessionId) {
+  private CompletableFuture<AwaitedRanges> fetchAwaitedRanges(long sessionId) {
+    return log.mayHaveLostCommits(sessionId)
+        ? log.read(catalog -> catalog.listUnsettledExtentIds(sessionId, Integer.MAX_VALUE))
+            .thenCompose(
+                extentIds ->
+                    AwaitedRanges.fetchRanges(environment, homeRegion, Set.copyOf(extentIds)))
+        : CompletableFuture.completedFuture(AwaitedRanges.createEmpty(environment));
+  }
+
+  private CompletableFuture<Void> settleExtents(long sessionId, AwaitedRanges awaited) {
+
     return log.read(catalog -> catalog.listUnsettledExtentIds(sessionId, EXTENTS_PER_ROUND))
         .thenCompose(
             extentIds ->
                 extentIds.isEmpty()
                     ? CompletableFuture.completedFuture(null)
-                    : Futures.collectAll(extentIds.stream().map(this::settleExtent).toList())
-                        .thenCompose(_ -> settleExtents(sessionId)));
+                    : Futures.collectAll(
+                            extentIds.stream().map(id -> settleExtent(id, awaited)).toList())
+                        .thenCompose(_ -> settleExtents(sessionId, awaited)));
   }
 
-  private CompletableFuture<Void> settleExtent(long extentId) {
+  private CompletableFuture<Void> settleExtent(long extentId, AwaitedRanges awaited) {
     return listCommittedRanges(extentId)
+        .thenCombine(
+            log.getLocalState()
+                .findExtent(extentId)
+                .map(awaited::listStoredRanges)
+                .orElseGet(() -> CompletableFuture.completedFuture(List.of())),
+            SessionRecovery::mergeRanges)
         .thenCompose(
             owned -> {
               var recover =
@@ -81,6 +106,24 @@ public final class SessionRecovery {
               return log.propose(CatalogCommand.newBuilder().setRecoverExtent(recover));
             })
         .thenRun(() -> LOG.debug("Recovered extentId={}", "%016x".formatted(extentId)));
+  }
+
+  /** Returns ascending and disjoint ranges. */
+  private static List<ByteRange> mergeRanges(
+      List<ByteRange> committedRanges, List<ByteRange> awaitedRanges) {
+    RangeSet<Long> union = TreeRangeSet.create();
+    Stream.concat(committedRanges.stream(), awaitedRanges.stream())
+        .forEach(
+            range ->
+                union.add(Range.closedOpen(range.getOffset(), Placements.getEndOffset(range))));
+    return union.asRanges().stream()
+        .map(
+            range ->
+                ByteRange.newBuilder()
+                    .setOffset(range.lowerEndpoint())
+                    .setLength(range.upperEndpoint() - range.lowerEndpoint())
+                    .build())
+        .toList();
   }
 
   private <T> CompletableFuture<List<T>> callAllShards(IntFunction<CompletableFuture<T>> call) {
