@@ -42,6 +42,5 @@ An independent test by a model found three in the first version. `RestoredCopies
 ## Not covered
 
 - An intact standby that is still being seeded outranks an older complete one, which is only frozen.
-- A backup that is taken during a failover's attempt has logged it, although the standby may have lagged then.
-- A restore below feature version 5, or before the leader's first round at that version.
+- [A restore below feature version 5](../bugs/upgrade-trusted-a-restored-standby.md) whose former copy is in the primary's own region.
 - A former primary that was frozen at the backup, and resynced since, releases the replaced bytes that it held.

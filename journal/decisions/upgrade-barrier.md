@@ -37,3 +37,13 @@ None was measured; they differ in safety.
 
 One check of the map's version: data from before version 3 has no record of which witnesses are informed, so at its first
 resume any remote answer counts. The state machines keep the flags with which old log entries replay as they ran.
+
+## The minimum rises to version 4
+
+The checks for running beside 0.3.0 are deleted in the same way. Two details moved with the minimum:
+
+- Release 0.4.0 answers the barrier's call, also in an unfinished upgrade at version 3, where it looked like a waiting node of this release.
+  The answer now has the supported version too, in a field that 0.4.0 ignores.
+- Release 0.4.0 writes `format_version: 4` in its second round, so only a higher one proves a decision.
+
+Two migrations of older rows, the usage count and the erasure scan, still begin only once the map has version 4.

@@ -1,6 +1,7 @@
 package io.homeward.cluster;
 
 import io.homeward.cluster.view.ShardControl;
+import io.homeward.cluster.view.StandbyDifferences;
 import io.homeward.cluster.view.StandbyProgress;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
@@ -115,6 +116,11 @@ final class FakeShards implements ShardControl {
   @Override
   public CompletableFuture<List<Long>> listIncompleteCopies(int shardId) {
     return call(shardId, List::of);
+  }
+
+  @Override
+  public CompletableFuture<StandbyDifferences> compareStandby(Bucket primary) {
+    throw new UnsupportedOperationException("No bucket has a standby");
   }
 
   @Override

@@ -20,7 +20,13 @@ public final class Terms {
 
   /** {@code resumeNumber} is from {@link #getResumeNumber}. */
   public static boolean followsForcedResume(long resumeNumber) {
-    return getForcedResumeCount(resumeNumber << ELECTION_BITS) > 0;
+    return hasForcedResumeBetween(0, resumeNumber);
+  }
+
+  /** Both arguments are from {@link #getResumeNumber}. */
+  public static boolean hasForcedResumeBetween(long earlierNumber, long laterNumber) {
+    return getForcedResumeCount(laterNumber << ELECTION_BITS)
+        > getForcedResumeCount(earlierNumber << ELECTION_BITS);
   }
 
   public static boolean isLastResumeForced(long term) {

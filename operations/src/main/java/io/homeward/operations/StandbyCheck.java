@@ -58,7 +58,7 @@ record StandbyCheck(OperationsContext context) {
                                   context.router(), primary, state == StandbyState.FOLLOWING)
                               .compareVersions())
                   .join();
-          differenceCount += result.differenceCount();
+          differenceCount += result.differences().getTotalCount();
           problems.addAll(result.descriptions());
         } catch (CompletionException e) {
           unchecked.add(name);

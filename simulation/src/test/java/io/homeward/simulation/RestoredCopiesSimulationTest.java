@@ -8,35 +8,17 @@ import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.objectapi.ObjectStoreException;
-import io.homeward.protocol.cluster.Bucket;
-import io.homeward.protocol.cluster.RegionState;
-import io.homeward.protocol.index.ShardRequest;
-import io.homeward.shard.state.StoredVersion;
 import io.homeward.storage.StorageMethods;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Homes are restored from before a bucket changed its home, while the cluster map survives. */
-class RestoredCopiesSimulationTest {
-  private static final List<String> KEYS = IntStream.range(0, 6).mapToObj(i -> "key" + i).toList();
-
-  private final SimulatedCluster cluster = SimulatedCluster.createThreeHomes(FeatureVersion.LATEST);
-  private final StandbyOperator operator = new StandbyOperator(cluster, TestMaps.BUCKET_NAME);
-  private final Map<String, Map<Integer, Integer>> commitCountsByRegion = new HashMap<>();
-
-  @BeforeEach
-  void putObjects() {
-    cluster.timeline.runUntil(cluster::isMapSpread, Duration.ofMinutes(1));
-    cluster.invariants.isBucketMoving = true;
-    cluster.invariants.keystreams.mayMoveUploads = true;
-    KEYS.forEach(key -> await(operator.putObject("sin", key)));
+class RestoredCopiesSimulationTest extends RestoreScenario {
+  RestoredCopiesSimulationTest() {
+    super(SimulatedCluster.createThreeHomes(FeatureVersion.LATEST));
   }
 
   @Test
@@ -87,6 +69,17 @@ class RestoredCopiesSimulationTest {
 
     assertServedBy("sin");
     await(operator.readObject("usw", "lagging"));
+    operator.waitForEqualCopy();
+  }
+
+  @Test
+  void undoesAFailoverWhoseAttemptRanAtTheBackup() {
+    restoreBackupFromDuringFailover();
+
+    assertThat(listNumbers()).hasSize(KEYS.size() + 1);
+    operator.adoptVersionsOfPrimary();
+    await(operator.readObject("usw", "lagging"));
+    assertServedBy("sin");
     operator.waitForEqualCopy();
   }
 
@@ -286,92 +279,5 @@ class RestoredCopiesSimulationTest {
     KEYS.forEach(key -> await(operator.putObject("sin", key)));
 
     assertThat(listNumbers()).allMatch(number -> number > highestLostNumber);
-  }
-
-  private List<Long> listNumbers() {
-    return cluster.invariants.listVersions(operator.getPrimary().getId()).stream()
-        .map(StoredVersion::number)
-        .toList();
-  }
-
-  private void takeBackup() {
-    cluster.timeline.runFor(Duration.ofSeconds(8));
-    for (String region : List.of("sin", "fra")) {
-      cluster.listNodes(region).forEach(SimulatedNode::takeBackup);
-      commitCountsByRegion.put(region, operator.countCommits(region));
-    }
-  }
-
-  private void restoreBackup(String... regions) {
-    for (String region : regions) {
-      cluster.listNodes(region).forEach(SimulatedNode::crash);
-      cluster.listNodes(region).forEach(node -> cluster.damagedNodeIds.add(node.self.getId()));
-    }
-    for (String region : regions) {
-      operator.resumeHome(region, SimulatedNode.DiskState.OLD, commitCountsByRegion.get(region));
-    }
-    cluster.timeline.runFor(Duration.ofSeconds(40));
-  }
-
-  private void loseHome(String region) {
-    cluster.invariants.recordRegionLoss(region);
-    cluster.listNodes(region).forEach(SimulatedNode::destroy);
-    cluster.timeline.runFor(Duration.ofSeconds(20));
-    await(
-        operator
-            .getProcess("usw")
-            .member()
-            .getTopology()
-            .setRegionState(region, RegionState.REGION_STATE_LOST));
-    cluster.timeline.runFor(Duration.ofSeconds(30));
-  }
-
-  private void addStandby(String region) {
-    await(operator.addStandby(region));
-    cluster.invariants.standbys.forgetStandbys();
-    operator.waitForCatchUp();
-  }
-
-  private void failOver(String region) {
-    assertThat(await(operator.failOver(region)).getHomeRegion()).isEqualTo(region);
-    operator.waitForCatchUp();
-  }
-
-  private void startMove(String region) {
-    await(operator.addStandby(region));
-    cluster.invariants.standbys.forgetStandbys();
-    cluster.waitUntil(
-        "the rows", () -> await(operator.inspectStandby()).getState() == StandbyState.FOLLOWING);
-    await(operator.moveBucket(region));
-  }
-
-  private void moveBucket(String region) {
-    long formerId = operator.getPrimary().getId();
-    startMove(region);
-    waitForRemoval();
-    cluster.waitUntil("the purge", () -> cluster.invariants.listVersions(formerId).isEmpty());
-  }
-
-  private void waitForRemoval() {
-    cluster.waitUntil("the end of the move", () -> !Standbys.hasStandby(operator.getPrimary()));
-  }
-
-  private void dropBatches(String sourceRegion) {
-    cluster.dropRules.add(
-        message ->
-            message.body() instanceof ShardRequest request
-                && request.getCommand().getStandby().hasBatch()
-                && !cluster.getHomeRegion(request.getShardId()).equals(sourceRegion));
-  }
-
-  private void assertServedBy(String region) {
-    Bucket bucket = operator.getPrimary();
-    assertThat(bucket.getHomeRegion()).isEqualTo(region);
-    KEYS.forEach(key -> await(operator.readObject("usw", key)));
-    await(operator.putObject("usw", "after the restore"));
-  }
-
-  private <T> T await(CompletableFuture<T> future) {
-    return cluster.await(future);
   }
 }

@@ -131,7 +131,7 @@ class StandbyRecoverySimulationTest {
                         Duration.ZERO));
     cluster.timeline.runFor(Duration.ofSeconds(2));
 
-    assertThat(await(operator.compareVersions(false)).differenceCount()).isPositive();
+    assertThat(await(operator.compareVersions(false)).differences().getTotalCount()).isPositive();
     assertThat(await(operator.compareVersions(true)).descriptions()).isEmpty();
     load.cancel();
   }

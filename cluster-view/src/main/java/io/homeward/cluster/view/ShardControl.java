@@ -43,6 +43,9 @@ public interface ShardControl {
   /** Asks all shards of both homes about the standby of {@code primary}. It never fails. */
   CompletableFuture<StandbyProgress> inspectStandby(Bucket primary);
 
+  /** Compares all versions. It fails if the standby does not catch up. */
+  CompletableFuture<StandbyDifferences> compareStandby(Bucket primary);
+
   /** Returns what the shard has of a primary or standby. Needs feature version 5. */
   CompletableFuture<CopyState> inspectCopy(int shardId, long bucketId);
 

@@ -4,6 +4,7 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketOrBuilder;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.BucketSettingsOrBuilder;
+import io.homeward.protocol.cluster.ClusterMapOrBuilder;
 import io.homeward.protocol.cluster.DeletedBucket;
 import io.homeward.protocol.cluster.StandbyBucket;
 import io.homeward.protocol.cluster.Subscriber;
@@ -52,6 +53,7 @@ public final class Standbys {
             .setGeneration(primary.getGeneration())
             .setVersioning(primary.getVersioning())
             .setFailoverGeneration(primary.getFailoverGeneration())
+            .setIsFailingOver(primary.getIsFailingOver())
             .setIsStandby(true);
     if (primary.getStandby().getAbandonment().hasSubscriber()) {
       settings.addSubscribers(primary.getStandby().getAbandonment().getSubscriber());
@@ -96,6 +98,18 @@ public final class Standbys {
   /** Returns whether the bucket has been a standby, and so may await bytes. */
   public static boolean isPromoted(Bucket primary) {
     return primary.getSettings().getMinimumNumber() != 0;
+  }
+
+  /** Returns whether the shards cannot tell if they have missed the bucket's last failover. */
+  public static boolean hasUnrecordedFailover(Bucket primary) {
+    return isPromoted(primary) && primary.getSettings().getFailoverGeneration() == 0;
+  }
+
+  /** Returns whether the map's leader will compare the standby's rows with the primary's. */
+  public static boolean awaitsComparison(ClusterMapOrBuilder map, Bucket primary) {
+
+    return primary.getSettings().getStandby().getNeedsComparison()
+        || (map.getFeatureVersion() >= FeatureVersion.V5 && hasUnrecordedFailover(primary));
   }
 
   /** Returns whether both ids belong to one bucket, in its present or former homes. */

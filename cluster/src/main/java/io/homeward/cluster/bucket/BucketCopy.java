@@ -27,6 +27,10 @@ record BucketCopy(long id, String region, List<CopyState> shards) {
     return shards.stream().anyMatch(CopyState::getIsClosed);
   }
 
+  boolean hasForcedResume() {
+    return shards.stream().anyMatch(shard -> shard.getRole().getHasForcedResume());
+  }
+
   boolean awaitsBytesAfterRollback() {
     return shards.stream()
         .anyMatch(shard -> shard.getAwaitedByteCount() > 0 && shard.getRole().getHasForcedResume());

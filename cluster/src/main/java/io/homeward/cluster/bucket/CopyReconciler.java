@@ -9,16 +9,21 @@ import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.ShardControl;
+import io.homeward.cluster.view.StandbyProgress;
+import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.common.UnexpectedFailures;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.DeletedBucket;
+import io.homeward.protocol.cluster.StandbyBucket;
+import io.homeward.protocol.index.LoggedRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
@@ -29,10 +34,12 @@ import java.util.stream.Collectors;
  */
 public final class CopyReconciler {
   private static final int MAX_UPGRADES_PER_ROUND = 16;
+  private static final int MAX_RUNNING_COMPARISON_COUNT = 2;
 
   private final MapUpdater updater;
   private final ShardControl shardControl;
   private final BackgroundTasks tasks = new BackgroundTasks();
+  private final Semaphore comparisonPermits = new Semaphore(MAX_RUNNING_COMPARISON_COUNT);
 
   public CopyReconciler(MapUpdater updater, ShardControl shardControl) {
     this.updater = updater;
@@ -85,6 +92,7 @@ public final class CopyReconciler {
                           .filter(bucket -> ids.contains(bucket.getId()))
                           .forEach(bucket -> startReconciliation(snapshot, bucket));
                       startUpgrades(snapshot, buckets);
+                      startComparisons(buckets);
                     })
                 .whenComplete((_, failure) -> UnexpectedFailures.report(failure))
                 .exceptionally(_ -> null));
@@ -93,7 +101,7 @@ public final class CopyReconciler {
   /** Release 0.4.0 gave its failovers no generation. One that all shards have logged will do. */
   private void startUpgrades(ClusterSnapshot snapshot, List<Bucket> buckets) {
     buckets.stream()
-        .filter(bucket -> bucket.getSettings().getFailoverGeneration() == 0)
+        .filter(Standbys::hasUnrecordedFailover)
         .limit(MAX_UPGRADES_PER_ROUND)
         .forEach(
             bucket ->
@@ -103,14 +111,58 @@ public final class CopyReconciler {
   }
 
   private CompletableFuture<?> recordFailoverGeneration(ClusterSnapshot snapshot, Bucket bucket) {
-    long generation = bucket.getSettings().getGeneration();
     return inspectLiveCopy(snapshot, bucket)
         .thenCompose(
-            _ ->
+            primary ->
+                // Only a primary that may have been restored waits for its former homes.
+                (primary.hasForcedResume()
+                        ? inspectFormerCopies(snapshot, bucket)
+                        : completedFuture(List.<BucketCopy>of()))
+                    .thenCompose(
+                        former ->
+                            changeIfUnchanged(
+                                bucket, new UnrecordedFailover(bucket, primary, former)::applyTo)));
+  }
+
+  private CompletableFuture<List<BucketCopy>> inspectFormerCopies(
+      ClusterSnapshot snapshot, Bucket bucket) {
+    return Futures.collectAll(
+        snapshot.getMap().getDeletedBucketsList().stream()
+            .filter(removed -> Standbys.isFormerCopy(removed, bucket))
+            .map(removed -> inspectCopy(snapshot, removed.getId(), removed.getHomeRegion()))
+            .toList());
+  }
+
+  private void startComparisons(List<Bucket> buckets) {
+    for (Bucket bucket : buckets) {
+      StandbyBucket standby = bucket.getSettings().getStandby();
+      if (standby.getNeedsComparison() && !standby.hasAbandonment()) {
+        tasks.startUnlessRunning(
+            "compare bucket=%s with its standby".formatted(bucket.getName()),
+            () ->
+                shardControl
+                    .inspectStandby(bucket)
+                    .thenCompose(progress -> compareStandby(bucket, progress)));
+      }
+    }
+  }
+
+  private CompletableFuture<?> compareStandby(Bucket bucket, StandbyProgress progress) {
+    if (progress.state() != StandbyState.REPAIRING || !comparisonPermits.tryAcquire()) {
+      return completedFuture(null);
+    }
+    boolean mayHaveLostCommits =
+        progress.sourceRoles().stream().anyMatch(LoggedRole::getHasForcedResume);
+    return shardControl
+        .compareStandby(bucket)
+        .whenComplete((_, _) -> comparisonPermits.release())
+        .thenCompose(
+            differences ->
                 changeIfUnchanged(
                     bucket,
-                    (_, changed) ->
-                        changed.getSettingsBuilder().setFailoverGeneration(generation)));
+                    (map, changed) ->
+                        UnrecordedFailover.applyComparison(
+                            map, changed, differences, mayHaveLostCommits)));
   }
 
   private void startReconciliation(ClusterSnapshot snapshot, Bucket bucket) {

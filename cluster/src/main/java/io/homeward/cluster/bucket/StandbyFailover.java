@@ -240,6 +240,7 @@ public final class StandbyFailover {
                 bucket
                     .getSettingsBuilder()
                     .setGeneration(map.getVersion())
+                    .setIsFailingOver(map.getFeatureVersion() >= FeatureVersion.V5)
                     .getStandbyBuilder()
                     .setFailoverAttempt(map.getVersion())
                     .clearIsLeaving());
@@ -364,7 +365,7 @@ public final class StandbyFailover {
           // If another node has ended it, the primary may have reopened since the handover.
           if (getAttempt(bucket) == getAttempt(closed)) {
             end.accept(map, bucket);
-            bucket.getSettingsBuilder().setGeneration(map.getVersion());
+            bucket.getSettingsBuilder().setGeneration(map.getVersion()).clearIsFailingOver();
           }
           return map.setBuckets(index, bucket).getBuckets(index);
         });
@@ -394,11 +395,14 @@ public final class StandbyFailover {
       reopenPrimary(bucket);
       return;
     }
-    var abandonment =
-        Abandonment.newBuilder()
-            .putAllSequencesBySourceShardId(progress.sequencesBySourceShardId())
-            .setCompleteMillis(
-                progress.checkpoint().map(StandbyCheckpoint::getTimeMillis).orElse(0L));
+    var abandonment = Abandonment.newBuilder();
+    // The positions of such a standby may cover rows that it lacks.
+    if (!Standbys.awaitsComparison(map, bucket.build())) {
+      abandonment
+          .putAllSequencesBySourceShardId(progress.sequencesBySourceShardId())
+          .setCompleteMillis(
+              progress.checkpoint().map(StandbyCheckpoint::getTimeMillis).orElse(0L));
+    }
     bucket.getSettings().getSubscribersList().stream()
         .filter(Subscriber::hasStandbyBucketId)
         .forEach(abandonment::setSubscriber);

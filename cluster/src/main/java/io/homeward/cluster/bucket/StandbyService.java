@@ -291,9 +291,14 @@ public final class StandbyService {
     return standby.hasAbandonment() && !standby.getAbandonment().getHasDisjointNumbers();
   }
 
-  private static Optional<String> findDoubtAboutRows(Bucket primary, StandbyProgress progress) {
+  private Optional<String> findDoubtAboutRows(Bucket primary, StandbyProgress progress) {
     if (progress.primaryAwaitedBytes().isEmpty()) {
       return Optional.of("the primary does not answer");
+    }
+    if (progress.state() != StandbyState.FROZEN
+        && progress.sourceRoles().stream().anyMatch(LoggedRole::getHasForcedResume)
+        && Standbys.awaitsComparison(view.getSnapshot().getMap(), primary)) {
+      return Optional.of("the comparison of both copies after the upgrade has not ended");
     }
     return progress.sourceRoles().stream().allMatch(role -> Standbys.isConfirmed(role, primary))
         ? Optional.empty()

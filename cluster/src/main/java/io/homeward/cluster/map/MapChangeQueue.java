@@ -185,6 +185,7 @@ final class MapChangeQueue {
               .clearStandby()
               .clearMinimumNumber()
               .clearFailoverGeneration()
+              .clearIsFailingOver()
               .clearReconciledVersion()
               .build()
               .getSerializedSize();

@@ -1,5 +1,6 @@
 package io.homeward.shard.state;
 
+import io.homeward.consensus.Terms;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.cluster.BucketSettings;
@@ -21,7 +22,8 @@ final class MissedFailovers {
       return false;
     }
     MissedFailoverRow row = findRow(batch, bucketId);
-    if (previous.getGeneration() < next.getFailoverGeneration()) {
+    if (previous.getGeneration() < next.getFailoverGeneration()
+        || isRestoredIntoAttempt(batch, previous, next)) {
       // An earlier mark says what the copy was, but a reconciliation of that one does not cover
       // this failover.
       MissedFailoverRow.Builder marked =
@@ -43,6 +45,28 @@ final class MissedFailovers {
       return false;
     }
     return true;
+  }
+
+  /** Returns {@code next} as the shard stores it. */
+  static BucketSettings recordAttempt(
+      KeyValueReader store, BucketSettings previous, BucketSettings next) {
+    if (!next.getIsFailingOver()) {
+      return next;
+    }
+    long resumeNumber =
+        previous.getIsFailingOver()
+            ? previous.getAttemptResumeNumber()
+            : Fences.readHeader(store).getResumeNumber();
+    return next.toBuilder().setAttemptResumeNumber(resumeNumber).build();
+  }
+
+  /** A backup from between an attempt and its swap may lack the standby's last batches. */
+  private static boolean isRestoredIntoAttempt(
+      KeyValueReader store, BucketSettings previous, BucketSettings next) {
+    return previous.getIsFailingOver()
+        && previous.getFailoverGeneration() < next.getFailoverGeneration()
+        && Terms.hasForcedResumeBetween(
+            previous.getAttemptResumeNumber(), Fences.readHeader(store).getResumeNumber());
   }
 
   static boolean isMarked(KeyValueReader store, long bucketId) {

@@ -214,7 +214,7 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
   private void applySettings(KeyValueBatch batch, SetBucketSettings command) {
     long bucketId = command.getBucketId();
     BucketSettings previous = settings.getSettings(batch, bucketId);
-    BucketSettings next = command.getSettings();
+    BucketSettings next = MissedFailovers.recordAttempt(batch, previous, command.getSettings());
     if (next.getGeneration() <= previous.getGeneration()) {
       return;
     }

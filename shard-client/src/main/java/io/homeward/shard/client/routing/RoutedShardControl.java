@@ -3,6 +3,7 @@ package io.homeward.shard.client.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.view.ShardControl;
+import io.homeward.cluster.view.StandbyDifferences;
 import io.homeward.cluster.view.StandbyProgress;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
@@ -17,6 +18,7 @@ import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.SetBucketSettings;
 import io.homeward.shard.client.standby.ByteGapFinder;
 import io.homeward.shard.client.standby.DanglingKeySearch;
+import io.homeward.shard.client.standby.StandbyComparison;
 import io.homeward.shard.client.standby.StandbyInspector;
 import java.util.List;
 import java.util.Optional;
@@ -68,6 +70,14 @@ record RoutedShardControl(IndexRouter router) implements ShardControl {
             router.getScheduler(), () -> new StandbyInspector(router).inspectStandby(primary))
         .thenApply(
             report -> report.summarize(primary.getSettings().getStandby().getFailoverAttempt()));
+  }
+
+  @Override
+  public CompletableFuture<StandbyDifferences> compareStandby(Bucket primary) {
+    return Futures.startOn(
+            router.getScheduler(),
+            () -> new StandbyComparison(router, primary, /* isFollowing= */ true).compareVersions())
+        .thenApply(StandbyComparison.Result::differences);
   }
 
   @Override

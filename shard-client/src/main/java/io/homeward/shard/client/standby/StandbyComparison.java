@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.net.UrlEscapers;
 import com.google.protobuf.ByteString;
+import io.homeward.cluster.view.StandbyDifferences;
 import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
@@ -37,7 +38,7 @@ public final class StandbyComparison {
 
   /** {@code descriptions} covers the first differences. */
   public record Result(
-      long comparedVersionCount, long differenceCount, List<String> descriptions) {}
+      long comparedVersionCount, StandbyDifferences differences, List<String> descriptions) {}
 
   /** A version with its digest, if it exists, in each home. */
   private record Difference(VersionDigest inPrimary, VersionDigest inStandby) {}
@@ -50,7 +51,9 @@ public final class StandbyComparison {
   private final boolean isFollowing;
   private final List<String> descriptions = new ArrayList<>();
   private long comparedVersionCount;
-  private long differenceCount;
+  private long missingCount;
+  private long extraCount;
+  private long conflictCount;
 
   /** With {@code isFollowing}, a difference counts only once the standby has caught up. */
   public StandbyComparison(IndexRouter router, Bucket primary, boolean isFollowing) {
@@ -74,7 +77,11 @@ public final class StandbyComparison {
     }
     return Futures.collectAll(scans)
         .thenApply(
-            _ -> new Result(comparedVersionCount, differenceCount, List.copyOf(descriptions)));
+            _ ->
+                new Result(
+                    comparedVersionCount,
+                    new StandbyDifferences(missingCount, extraCount, conflictCount),
+                    List.copyOf(descriptions)));
   }
 
   private void scanPage(
@@ -189,12 +196,19 @@ public final class StandbyComparison {
   }
 
   private void addDifference(Difference difference) {
-    if (differenceCount++ < MAX_DESCRIPTION_COUNT) {
-      VersionDigest version = difference.inPrimary();
-      String finding =
-          !version.hasDigest()
-              ? "exists only in"
-              : difference.inStandby().hasDigest() ? "differs in" : "is missing in";
+    VersionDigest version = difference.inPrimary();
+    String finding;
+    if (!version.hasDigest()) {
+      extraCount++;
+      finding = "exists only in";
+    } else if (difference.inStandby().hasDigest()) {
+      conflictCount++;
+      finding = "differs in";
+    } else {
+      missingCount++;
+      finding = "is missing in";
+    }
+    if (descriptions.size() < MAX_DESCRIPTION_COUNT) {
       descriptions.add(
           "standby: version %d of %s/%s %s region %s"
               .formatted(

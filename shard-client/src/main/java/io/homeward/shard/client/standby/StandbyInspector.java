@@ -2,6 +2,7 @@ package io.homeward.shard.client.standby;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.Shard;
@@ -32,6 +33,8 @@ public record StandbyInspector(IndexRouter router) {
    * compared with positions that are read after them, so progress never looks like a loss.
    */
   public CompletableFuture<StandbyReport> inspectStandby(Bucket primary) {
+    boolean awaitsComparison =
+        Standbys.awaitsComparison(router.getClusterView().getSnapshot().getMap(), primary);
     return readStandbyShards(primary)
         .thenCompose(
             earlier -> {
@@ -42,7 +45,10 @@ public record StandbyInspector(IndexRouter router) {
                           (earlier.isEmpty()
                                   ? completedFuture(earlier)
                                   : readStandbyShards(primary))
-                              .thenApply(later -> new StandbyReport(startMillis, sources, later)));
+                              .thenApply(
+                                  later ->
+                                      new StandbyReport(
+                                          startMillis, sources, later, awaitsComparison)));
             });
   }
 

@@ -27,20 +27,23 @@ import java.util.stream.Stream;
  *
  * @param sourcesByShardId read after {@code startMillis}
  * @param standbyShards read after the sources, and in hash order
+ * @param awaitsComparison see {@code Standbys.awaitsComparison}
  */
 public record StandbyReport(
     long startMillis,
     Map<Integer, SourceShardState> sourcesByShardId,
-    List<StandbyShardState> standbyShards) {
+    List<StandbyShardState> standbyShards,
+    boolean awaitsComparison) {
 
   /** Exceeds the election of a standby shard's leader. */
   private static final long STALL_MILLIS = 5000;
 
-  /** Like {@link #getState}, but {@code FOLLOWING} only if no lost bytes may be uncounted. */
+  /** Like {@link #getState}, but {@code FOLLOWING} only if no loss may be uncounted. */
   public StandbyState getStateWithBytes() {
     StandbyState state = getState();
     return state == StandbyState.FOLLOWING
-            && standbyShards.stream().anyMatch(StandbyShardState::getIsRepairing)
+            && (awaitsComparison
+                || standbyShards.stream().anyMatch(StandbyShardState::getIsRepairing))
         ? StandbyState.REPAIRING
         : state;
   }

@@ -10,6 +10,7 @@ import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.Terms;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.DeletedBucket;
 import io.homeward.protocol.cluster.Shard;
@@ -204,9 +205,16 @@ final class BucketRecovery {
             .filter(bucket -> Standbys.isFormerCopy(removed, bucket))
             .findAny()
             .orElse(null);
-    if (primary == null
-        || snapshot.featureVersion() < FeatureVersion.V5
-        || ShardQueries.isClosed(group.getLocalState(), removed.getId())) {
+    if (primary == null || ShardQueries.isClosed(group.getLocalState(), removed.getId())) {
+      return completedFuture(true);
+    }
+    // Only the rise of the feature version can tell whether the primary was restored too.
+    if (Standbys.hasUnrecordedFailover(primary)
+        && !snapshot.isRegionLost(primary.getHomeRegion())
+        && Terms.getForcedResumeCount(group.getLeadership().term()) > 0) {
+      return completedFuture(false);
+    }
+    if (snapshot.featureVersion() < FeatureVersion.V5) {
       return completedFuture(true);
     }
     if (snapshot.isRegionLost(primary.getHomeRegion())) {
