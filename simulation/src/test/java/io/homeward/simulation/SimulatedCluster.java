@@ -10,6 +10,7 @@ import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.MapSpread;
 import io.homeward.common.Futures;
 import io.homeward.consensus.testing.InMemoryConsensus;
+import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.GroupPlacement;
@@ -88,7 +89,6 @@ final class SimulatedCluster {
   final boolean hasMixedDeadlines;
   final SimulatedNetwork network;
   final ClusterMap initialMap;
-  final boolean usesNearbyCoding;
   final boolean hasDetours;
   private final Set<List<String>> downLinks = new HashSet<>();
 
@@ -100,6 +100,9 @@ final class SimulatedCluster {
 
   /** A change applies to the nodes that start afterwards. */
   ClusterSettings clusterSettings = SimulatedNode.CLUSTER_SETTINGS;
+
+  /** Change it before the timeline runs. */
+  GatewaySettings gatewaySettings;
 
   /** Whether every request to a notification target is lost. */
   boolean areTargetsDown;
@@ -159,7 +162,7 @@ final class SimulatedCluster {
                 THIRD_REGION);
     initialMap = FeatureVersion.setVersion(map.toBuilder(), featureVersion).build();
     newestSnapshot = new ClusterSnapshot(initialMap);
-    usesNearbyCoding = random.nextBoolean();
+    gatewaySettings = GatewaySettings.DEFAULTS.withNearbyCoding(random.nextBoolean());
     initialMap.getNodesList().forEach(node -> nodes.add(new SimulatedNode(node, this)));
     nodes.forEach(node -> node.start(SimulatedNode.DiskState.CURRENT));
     timeline.scheduleRepeatedly(Duration.ofMillis(100), this::checkDeletedBuckets);

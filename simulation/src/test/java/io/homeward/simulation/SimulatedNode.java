@@ -261,7 +261,7 @@ final class SimulatedNode {
     var gateway =
         new Gateway(
             new SharedWriteLoad(),
-            GatewaySettings.DEFAULTS.withNearbyCoding(cluster.usesNearbyCoding),
+            cluster.gatewaySettings,
             new GatewayContext(
                 self.getId(),
                 self.getRegion(),

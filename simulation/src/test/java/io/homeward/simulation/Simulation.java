@@ -15,10 +15,12 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.storage.AppendRequest;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.relocation.FsckReport;
 import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.api.ExtentRows;
+import io.homeward.storage.Placements;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -54,6 +56,7 @@ final class Simulation {
   private final FaultInjector faults;
   private final List<StandbyOperator> standbys = new ArrayList<>();
   private boolean usesVersions;
+  private int codedAppendCount;
   private @Nullable EventWorkload events;
   private @Nullable ErasureWorkload erasures;
   private @Nullable DisconnectWorkload disconnects;
@@ -114,6 +117,28 @@ final class Simulation {
   Simulation withLimitedLinks(long bitsPerSecond) {
     cluster.limitLinks(bitsPerSecond);
     return this;
+  }
+
+  /** Codes small uploads at any rate, where the region has enough nodes. */
+  Simulation withCodedBatches() {
+    cluster.gatewaySettings =
+        cluster.gatewaySettings.withNearbyCoding(
+            /* isEnabled= */ true, /* smallBytesPerSecond= */ 0);
+    cluster.dropRules.add(
+        message -> {
+          if (message.body() instanceof AppendRequest append
+              && append.getIsSmall()
+              && Placements.isCoded(append.getLocation().getPlacement().getLayout())) {
+            codedAppendCount++;
+          }
+          return false;
+        });
+    return this;
+  }
+
+  /** Counts the appends that created a coded replica of small uploads. */
+  int getCodedAppendCount() {
+    return codedAppendCount;
   }
 
   Simulation withEvents() {
