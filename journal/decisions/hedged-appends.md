@@ -1,5 +1,7 @@
 # Hedged appends without sealing
 
+[nearby-traffic.md](nearby-traffic.md) has later limits on hedges.
+
 **Problem.** An upload waits for all three replicas, so one slow node sets its latency. A paused node gives no error at all, and the failure detector needs seconds. The target is a p99 of one round trip plus 100 ms in the 10 s after a node is paused.
 
 | Option | Verdict |

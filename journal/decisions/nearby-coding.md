@@ -1,5 +1,7 @@
 # Coding large uploads nearby
 
+Batches of small uploads have since been coded too: see [nearby-traffic.md](nearby-traffic.md).
+
 **Problem.** Three nearby copies limit the burst that a region can absorb. A 4+2 code survives the same two losses in half the space, but an upload waits for six nodes instead of three, and the gateway has to encode.
 
 Both are built; `gateway.nearby_coding` selects one. Only chunks of at least 256 KiB of uploads above 1 MiB are coded, in 64 KiB stripes. A hedge always uses three copies, so one slow node among six costs no more than one among three.

@@ -24,8 +24,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Small uploads at about 50 MB/s, whose batches are coded. */
 class CodedBatchTest {
   private static final int WARM_UP_COUNT = 500;
+  private static final GatewaySettings SETTINGS =
+      GatewaySettings.DEFAULTS.withNearbyCoding(
+          /* isEnabled= */ true, /* smallBytesPerSecond= */ 16L << 20);
 
-  private GatewayFixture fixture = new GatewayFixture(GatewaySettings.DEFAULTS, 1);
+  private GatewayFixture fixture = new GatewayFixture(SETTINGS, 1);
   private final Map<String, byte[]> contents = new LinkedHashMap<>();
   private long sentBytes;
 
@@ -70,7 +73,7 @@ class CodedBatchTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void acknowledgesNoBytesThatOneReplicaFailedToSync(long seed) {
-    fixture = new GatewayFixture(GatewaySettings.DEFAULTS, seed);
+    fixture = new GatewayFixture(SETTINGS, seed);
     int failingNodeId = fixture.findOtherNodeId(runUploads(WARM_UP_COUNT).getLast());
     startUploads(50);
     fixture.disks.get(failingNodeId).setFailingWrites(true);
@@ -133,6 +136,25 @@ class CodedBatchTest {
   }
 
   @Test
+  void codesByRateOfWholeNode() {
+    fixture = new GatewayFixture(SETTINGS.withNearbyCoding(true, 80L << 20), 1);
+    assertThat(runUploads(2 * WARM_UP_COUNT)).noneMatch(this::isCoded);
+
+    fixture.scheduler.scheduleRepeatedly(
+        Duration.ofMillis(100),
+        () ->
+            fixture
+                .linkState
+                .nearbySmallChunks()
+                .addBytes(10 << 20, fixture.scheduler.getNanoTime()));
+    runUploads(2 * WARM_UP_COUNT);
+
+    assertThat(runUploads(100)).allMatch(this::isCoded);
+    fixture.scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(runUploads(10)).noneMatch(this::isCoded);
+  }
+
+  @Test
   void returnsToThreeCopiesAtLowRate() {
     runUploads(WARM_UP_COUNT);
     fixture.scheduler.runFor(Duration.ofSeconds(2));
@@ -159,7 +181,7 @@ class CodedBatchTest {
 
   @Test
   void keepsThreeCopiesWithoutNearbyCoding() {
-    fixture = new GatewayFixture(GatewaySettings.DEFAULTS.withNearbyCoding(false), 1);
+    fixture = new GatewayFixture(SETTINGS.withNearbyCoding(false), 1);
 
     assertThat(runUploads(2 * WARM_UP_COUNT)).noneMatch(this::isCoded);
   }

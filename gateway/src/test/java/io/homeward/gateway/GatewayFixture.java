@@ -80,6 +80,7 @@ final class GatewayFixture {
   final Map<Integer, SimulatedScheduler> processes = new HashMap<>();
   final Map<Integer, InMemoryDisk> disks = new HashMap<>();
   final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+  final SharedLinkState linkState = new SharedLinkState();
   final Gateway gateway;
 
   /** Shares the node's budgets. It has no session, so it only reads and refuses. */
@@ -124,7 +125,6 @@ final class GatewayFixture {
                   meters));
       Relay.register(endpoint, endpoint, storage.getReader(), catalogClient);
       if (node.getId() == GATEWAY_NODE_ID) {
-        var linkState = new SharedLinkState();
         var sharedWriteLoad = new SharedWriteLoad();
         for (int loopIndex = 0; loopIndex < 2; loopIndex++) {
           var context =

@@ -98,8 +98,9 @@ final class NearbyWriteBenchmark {
       var endpoint = network.addNode(nodeId, machine.process);
       endpoint.registerWithPayload(
           StorageMethods.APPEND, machine.process, (_, _) -> answerAppend(machine));
+      var linkState = new SharedLinkState();
       for (int loopIndex = 0; loopIndex < LOOP_COUNT; loopIndex++) {
-        loops.add(new Loop(nodeId, loopIndex, endpoint, random.split()));
+        loops.add(new Loop(nodeId, loopIndex, endpoint, linkState, random.split()));
       }
     }
   }
@@ -174,7 +175,12 @@ final class NearbyWriteBenchmark {
     private final FakeCatalog catalog = new FakeCatalog(scheduler);
     private int uploadCount;
 
-    Loop(int nodeId, int loopIndex, SimulatedNetwork.Endpoint endpoint, SplittableRandom seeds) {
+    Loop(
+        int nodeId,
+        int loopIndex,
+        SimulatedNetwork.Endpoint endpoint,
+        SharedLinkState linkState,
+        SplittableRandom seeds) {
       this.nodeId = nodeId;
       machine = machines.get(nodeId);
       random = seeds.split();
@@ -191,7 +197,7 @@ final class NearbyWriteBenchmark {
               new InMemoryClusterHealth(),
               seeds.split(),
               meters,
-              new SharedLinkState(),
+              linkState,
               MemoryBudgets.create(settings),
               new ContentKeys(view, /* encryptsByDefault= */ true, MasterKeys.NONE));
       var index = new FakeIndex(scheduler, catalog);

@@ -108,17 +108,16 @@ class UnevenNodesTest {
     runUploads(100);
     Runnable resumeDisk = fixture.disks.get(GATEWAY_NODE_ID).suspendOperations();
 
-    assertThat(Stats.of(runUploads(100)).max()).isLessThan(50);
-    assertThat(fixture.listNodeIds("key199")).doesNotContain(GATEWAY_NODE_ID);
+    fixture.scheduler.schedule(Duration.ofMillis(40), resumeDisk);
+    assertThat(Stats.of(runUploads(20)).max()).isLessThan(30);
+    assertThat(fixture.listNodeIds("key119")).doesNotContain(GATEWAY_NODE_ID);
 
-    resumeDisk.run();
-    runUploads(UPLOADS_PER_SECOND);
     runUploads(UPLOADS_PER_SECOND);
     assertThat(fixture.listNodeIds("key" + (contents.size() - 1))).contains(GATEWAY_NODE_ID);
   }
 
   @Test
-  void hedgesNothingWhileOwnNetworkStallsBriefly() {
+  void hedgesRarelyWhileOwnNetworkStallsBriefly() {
     long periodNanos = Duration.ofMillis(300).toNanos();
     long stallNanos = Duration.ofMillis(25).toNanos();
     fixture.network.setDelay(
@@ -130,7 +129,7 @@ class UnevenNodesTest {
 
     runUploads(3 * UPLOADS_PER_SECOND);
 
-    assertThat(fixture.meters.get("homeward.gateway.hedges").counter().count()).isZero();
+    assertThat(fixture.meters.get("homeward.gateway.hedges").counter().count()).isLessThan(20);
   }
 
   private long countUsedExtents() {

@@ -22,9 +22,9 @@ import java.time.Duration;
  * @param nearbyCoding whether uploads above 1 MiB, and smaller ones at a high rate, are written
  *     with a 4+2 Reed-Solomon code instead of three copies, in regions that have at least eight
  *     live storage nodes
- * @param smallCodingBytesPerSecond the rate of small uploads to one event loop from which their
- *     batches are coded too. At lower rates a batch is too short to pay for the code's messages.
- *     See journal/decisions/nearby-traffic.md.
+ * @param smallCodingBytesPerSecond the node's rate of small uploads from which their batches are
+ *     coded too. While the network has room, three copies are about 5 ms faster. See
+ *     journal/decisions/nearby-traffic.md.
  * @param firstBytesCacheBytes the memory for the first bytes of objects that were read from another
  *     region, per node; at most a sixteenth of the heap
  */
@@ -54,7 +54,7 @@ public record GatewaySettings(
           0.7,
           Duration.ofSeconds(3),
           /* nearbyCoding= */ true,
-          /* smallCodingBytesPerSecond= */ 12L << 20,
+          /* smallCodingBytesPerSecond= */ 32L << 20,
           128L << 20);
 
   public GatewaySettings {

@@ -5,12 +5,17 @@ import io.homeward.common.load.LinkQueues;
 import io.homeward.common.load.SharedWindow;
 import java.time.Duration;
 
-/** The use of the links to other regions, shared by a node's gateways. Thread-safe. */
+/**
+ * The use of the links to other regions, shared by a node's gateways. Thread-safe.
+ *
+ * @param nearbySmallChunks counts the small uploads that stay in this region instead
+ */
 public record SharedLinkState(
     LinkQueues relayQueues,
     LinkRequests uploads,
     LinkRequests downloads,
-    SharedWindow.Registry standbyWindows) {
+    SharedWindow.Registry standbyWindows,
+    ByteRate nearbySmallChunks) {
   private static final long INITIAL_RELAY_WINDOW_BYTES = 8 << 20;
 
   public SharedLinkState() {
@@ -18,7 +23,8 @@ public record SharedLinkState(
         new LinkQueues(INITIAL_RELAY_WINDOW_BYTES),
         new LinkRequests(),
         new LinkRequests(),
-        createStandbyWindows());
+        createStandbyWindows(),
+        new ByteRate());
   }
 
   /** The copies of standbys leave at least half of the node's read-ahead to its clients. */

@@ -2,7 +2,7 @@ package io.homeward.gateway.session;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
-import io.homeward.common.load.DecayingSum;
+import io.homeward.gateway.common.ByteRate;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.placement.NodeLatency;
@@ -36,7 +36,10 @@ public final class RegionExtents {
   private static final int MIN_CODING_NODE_COUNT = 8;
 
   /** Small chunks stay coded down to this share of the rate at which their coding starts. */
-  private static final double CODING_END_RATIO = 0.6;
+  private static final double CODING_END_RATIO = 0.75;
+
+  /** A writer with less of that rate would pad most of its batches. */
+  private static final double MIN_CODING_WRITER_SHARE = 1.0 / 3;
 
   private static final int MAX_EXTENTS_PER_KIND = 4;
 
@@ -94,7 +97,7 @@ public final class RegionExtents {
   private final NodeStatus localNode;
   private final Map<ChunkKind, List<OpenExtent>> extentsByKind = new EnumMap<>(ChunkKind.class);
 
-  private final DecayingSum smallChunkBytes = new DecayingSum(Duration.ofSeconds(1));
+  private final ByteRate smallChunks = new ByteRate();
   private boolean hasHighSmallChunkRate;
 
   /** The last extent that filled up. It stays open until home has registered another. */
@@ -128,11 +131,11 @@ public final class RegionExtents {
   }
 
   void recordSmallChunk(int length, long nowNanos) {
-    smallChunkBytes.add(length, nowNanos);
-    hasHighSmallChunkRate =
-        smallChunkBytes.getRate(nowNanos)
-            >= settings.smallCodingBytesPerSecond()
-                * (hasHighSmallChunkRate ? CODING_END_RATIO : 1);
+    double nodeRate = context.linkState().nearbySmallChunks().addBytes(length, nowNanos);
+    double ownRate = smallChunks.addBytes(length, nowNanos);
+    double minRate =
+        settings.smallCodingBytesPerSecond() * (hasHighSmallChunkRate ? CODING_END_RATIO : 1);
+    hasHighSmallChunkRate = nodeRate >= minRate && ownRate >= minRate * MIN_CODING_WRITER_SHARE;
   }
 
   /** At home, the objects would stay in short cells, and each read would take several nodes. */
