@@ -29,6 +29,9 @@ final class AppendDispatcher {
    */
   static final Duration MIN_SLOW_LATENCY = Duration.ofMillis(2);
 
+  /** Beyond it, laziness adds little to a commit, and the cause may be a lack of CPU. */
+  static final Duration MAX_SLOW_LATENCY = LAZY_INTERVAL.multipliedBy(2);
+
   /** The messages with which a group seeks one majority: for an entry, or for a read. */
   private record Round(AppendMessage.Source source, long lastIndex) {}
 
@@ -110,7 +113,8 @@ final class AppendDispatcher {
     FollowerStream successor = streamsByNodeId.get(firstVoterId);
     candidates.forEach(stream -> stream.setPreferred(stream.equals(successor)));
     candidates.sort(Comparator.comparingLong(stream -> stream.estimateCostNanos(nowNanos)));
-    if (candidates.get(eagerCount - 1).getLatencyNanos() >= MIN_SLOW_LATENCY.toNanos()) {
+    long latencyNanos = candidates.get(eagerCount - 1).getLatencyNanos();
+    if (latencyNanos >= MIN_SLOW_LATENCY.toNanos() && latencyNanos < MAX_SLOW_LATENCY.toNanos()) {
       candidates.forEach(stream -> stream.setEager(true));
       dueStreams.addAll(candidates);
       return;

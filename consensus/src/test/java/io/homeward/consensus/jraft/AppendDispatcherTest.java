@@ -186,6 +186,21 @@ class AppendDispatcherTest {
   }
 
   @Test
+  void keepsLazyFollowersWhileTheMajorityIsMuchSlowerThanTheirInterval() {
+    for (int index = 2; index < 50; index++) {
+      sendRound(FOLLOWERS, createAppend(index));
+      scheduler.runFor(AppendDispatcher.MAX_SLOW_LATENCY.multipliedBy(2));
+      acceptAll();
+    }
+    sendRound(FOLLOWERS, createAppend(50));
+    acceptAll();
+
+    sendRound(FOLLOWERS, createAppend(51));
+
+    assertThat(sent).hasSize(2);
+  }
+
+  @Test
   void countsNoLearnerTowardsTheMajority() {
     sendRound(List.of(6, 4, 5), createAppend(2));
 
