@@ -15,7 +15,9 @@ final class MessageGaps {
   static final Duration WINDOW = Duration.ofSeconds(10);
 
   private static final long HEARTBEAT_NANOS = RaftNode.HEARTBEAT_INTERVAL.toNanos();
-  private static final long MIN_LONG_GAP_NANOS = 2 * HEARTBEAT_NANOS;
+
+  /** Of the base timeout. Shorter gaps are ordinary, as between regions, where it is longer. */
+  private static final double MIN_LONG_GAP_RATIO = 0.4;
 
   /** The ratio of the timeout to a heartbeat's delay. */
   private static final int DELAY_FACTOR = 5;
@@ -32,14 +34,14 @@ final class MessageGaps {
   private boolean hasMessage;
 
   /**
-   * Returns whether {@link #getMinTimeout} may have grown. A gap of {@code timeoutNanos} or more
+   * Returns whether {@link #getMinTimeout} may have grown. A gap of the current {@code timeoutNanos} or more
    * does not count, because it may be a failure.
    */
-  synchronized boolean recordMessage(long nowNanos, long timeoutNanos) {
+  synchronized boolean recordMessage(long nowNanos, long baseTimeoutNanos, long timeoutNanos) {
     long gapNanos = hasMessage ? nowNanos - lastMessageNanos : 0;
     lastMessageNanos = nowNanos;
     hasMessage = true;
-    boolean isLong = gapNanos > MIN_LONG_GAP_NANOS && gapNanos < timeoutNanos;
+    boolean isLong = gapNanos > MIN_LONG_GAP_RATIO * baseTimeoutNanos && gapNanos < timeoutNanos;
     if (isLong) {
       longGaps.addLast(new Gap(nowNanos, gapNanos));
     }

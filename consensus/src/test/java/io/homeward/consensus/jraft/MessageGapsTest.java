@@ -6,9 +6,8 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class MessageGapsTest {
-  private static final Duration BASE_TIMEOUT = Duration.ofMillis(500);
-
   private final MessageGaps gaps = new MessageGaps();
+  private Duration baseTimeout = Duration.ofMillis(500);
   private long nowNanos;
 
   @Test
@@ -28,6 +27,15 @@ class MessageGapsTest {
   }
 
   @Test
+  void ignoresTheRoundTripsBetweenRegions() {
+    baseTimeout = Duration.ofMillis(1500);
+
+    receiveAfterMillis(0, 400, 500, 400, 500);
+
+    assertThat(gaps.getMinTimeout(nowNanos)).isZero();
+  }
+
+  @Test
   void forgetsGapsAfterItsWindow() {
     receiveAfterMillis(0, 400, 400);
 
@@ -36,9 +44,9 @@ class MessageGapsTest {
 
   private void receiveAfterMillis(int... gapsMillis) {
     for (int gapMillis : gapsMillis) {
-      long timeoutNanos = Math.max(BASE_TIMEOUT.toNanos(), gaps.getMinTimeout(nowNanos).toNanos());
+      long timeoutNanos = Math.max(baseTimeout.toNanos(), gaps.getMinTimeout(nowNanos).toNanos());
       nowNanos += Duration.ofMillis(gapMillis).toNanos();
-      gaps.recordMessage(nowNanos, timeoutNanos);
+      gaps.recordMessage(nowNanos, baseTimeout.toNanos(), timeoutNanos);
     }
   }
 }
