@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -107,6 +108,17 @@ public final class NodeDisk implements AutoCloseable {
     logOpener.failLogIfLost();
     groupsById.values().forEach(GroupDisk::failIfLost);
     logOpener.findLog().ifPresent(SharedLog::checkFiles);
+  }
+
+  /** Call it periodically. */
+  public void updateCompactionLimit() {
+    resources
+        .getCompactionLimiter()
+        .updateLimit(
+            groupsById.values().stream()
+                .map(GroupDisk::findRows)
+                .filter(Objects::nonNull)
+                .toList());
   }
 
   /**

@@ -185,9 +185,9 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     return readProperty("rocksdb.cur-size-all-mem-tables");
   }
 
-  private synchronized long readProperty(String name) {
+  synchronized long readProperty(String name) {
     try {
-      return isClosed ? 0 : database.getLongProperty(name);
+      return isClosed ? 0 : Long.parseLong(database.getProperty(name));
     } catch (RocksDBException e) {
       throw reportFailure(e);
     }

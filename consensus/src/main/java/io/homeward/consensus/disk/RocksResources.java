@@ -34,6 +34,7 @@ final class RocksResources implements AutoCloseable {
   private final Cache blockCache;
   private final Filter bloomFilter;
   private final SstPartitionerFactory logPartitioner;
+  private final CompactionLimiter compactionLimiter;
   private final Options logOptions;
   private final Options rowOptions;
 
@@ -81,11 +82,17 @@ final class RocksResources implements AutoCloseable {
                     .setCacheIndexAndFilterBlocks(true)
                     .setCacheIndexAndFilterBlocksWithHighPriority(true)
                     .setPinL0FilterAndIndexBlocksInCache(true));
+    compactionLimiter = new CompactionLimiter();
+    compactionLimiter.addLimit(rowOptions);
     // Scans slow down over runs of tombstones, which queues and mass deletes leave behind.
     rowOptions.setTablePropertiesCollectorFactory(
         List.of(
             TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
                 DELETION_WINDOW_KEY_COUNT, DELETION_TRIGGER_KEY_COUNT, 0)));
+  }
+
+  CompactionLimiter getCompactionLimiter() {
+    return compactionLimiter;
   }
 
   Options getLogOptions() {
@@ -140,6 +147,7 @@ final class RocksResources implements AutoCloseable {
   public void close() {
     logOptions.close();
     rowOptions.close();
+    compactionLimiter.close();
     logPartitioner.close();
     bloomFilter.close();
     blockCache.close();

@@ -34,8 +34,8 @@ final class MessageGaps {
   private boolean hasMessage;
 
   /**
-   * Returns whether {@link #getMinTimeout} may have grown. A gap of the current {@code timeoutNanos} or more
-   * does not count, because it may be a failure.
+   * Returns whether {@link #getMinTimeout} may have grown. A gap of the current {@code
+   * timeoutNanos} or more does not count, because it may be a failure.
    */
   synchronized boolean recordMessage(long nowNanos, long baseTimeoutNanos, long timeoutNanos) {
     long gapNanos = hasMessage ? nowNanos - lastMessageNanos : 0;

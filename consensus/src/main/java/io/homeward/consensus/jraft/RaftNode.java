@@ -258,7 +258,8 @@ public final class RaftNode {
   }
 
   private void recordMessage() {
-    if (gaps.recordMessage(System.nanoTime(), requestedTimeout.toNanos(), elections.getTimeoutNanos())) {
+    if (gaps.recordMessage(
+        System.nanoTime(), requestedTimeout.toNanos(), elections.getTimeoutNanos())) {
       // Without CPU, the group's scheduler may not call again for seconds.
       runtime.getBlockingExecutor().execute(this::applyElectionTimeout);
     }

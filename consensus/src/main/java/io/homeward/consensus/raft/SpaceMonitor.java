@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Measures the space on the device of a node's replicas, checks that their files are still there,
- * and counts their diverged copies. Any thread may call it.
+ * limits their compactions, and counts their diverged copies. Any thread may call it.
  */
 final class SpaceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceMonitor.class);
@@ -33,6 +33,7 @@ final class SpaceMonitor {
   void run(NodeDisk disk) {
     do {
       disk.failLostFiles();
+      disk.updateCompactionLimit();
       DiskSpace measured = disk.measureSpace();
       if (measured.isFull() && !space.isFull()) {
         LOG.warn(
