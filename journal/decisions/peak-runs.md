@@ -35,3 +35,25 @@ The nodes took 94 cores (95) for 52,000 uploads/s. So the bug fixes cost nothing
 | **The hosts' disks** | In both runs they took 10.3 GB/s for about 40 s, and then stalled down to 7.7. The mean sync of a replica rose from 4 to 75–110 ms. | Three copies need 9.4 GB/s, so no admission rule can carry this burst. |
 | **A leader's `shard` thread** | About 48 µs per commit, or 0.7 cores at 15,000/s. On a machine that lost two or three cores, its queue and apply took 50 to 140 ms each for seconds, against 3 ms on the other leaders. | The index refuses at 60,000/s on such machines. |
 | **The load machines** | Two of the 16 could not send their 1.6 Gbps. Their echoes took 300 to 380 ms at the median, and their uploads 3 and 11 s. | An instrument's fault. Later series use 32 machines of half the size. |
+
+## Second series: coded batches, the shorter commit path, and tolerated delays
+
+These machines lost only a twentieth of their cores. Each build ran once, 0.4.0 between the other two. The generator [balanced like an SDK's pool](slow-gateways.md).
+The burst lasted 90 s, of which the first 15 are not in the latencies.
+
+| At 60,000/s and 25 Gbps | With those changes | The same, without the journal | 0.4.0 |
+|---|---|---|---|
+| Typical upload; slowest 1% | +54; +297 | +58; +173 | +84; +538 |
+| The limit by that run's echoes | +23; +162 | +24; +126 | +37; +239 |
+| Refused, all within 8 s of the step from 20,000/s | 6,430 | 0 | 13,048 |
+| Mean waits: the nearby write; the link; the index | 24; +12; 22 | 27; +12; 16 | 54; +16; 27 |
+| Gbps into the nearby machines; their echo's p50 and p99 | 58; 7, 32 | 59; 8, 32 | 82; 14, 96 |
+| Hedges per second; GB/s to the disks | 90; 9.1 | 160; 5.9 | 2,100; 10.5 |
+| Cores: nearby + index + home storage | 76 + 16 + 11 | 84 + 16 + 11 | 80 + 15 + 10 |
+| At 20,000/s: typical upload; mean nearby write | +29; 13 | +28; 13 | +24; 8 |
+
+Coding took the machines off their ceiling, and that moved the tail to the index. Two causes showed:
+
+- **All shards compact at once,** since keys are hashed evenly. In every run, RocksDB's compactions took 2.0 to 2.7 cores of each index node for about 8 s. The shards' threads then waited
+  for a core as long as they ran, and an apply took 50 to 100 ms instead of 2. That tenth of the run is the p99. The difference between the first two columns is this episode's, not the journal's.
+- **A step saturates a leader.** New generator processes sent 46,000 uploads in their first second and 82,000 in the next. One leader's thread, which carries about 18,000 commits/s, fell behind for 3 s, and the gateways refused its keys.
