@@ -100,7 +100,7 @@ final class IndexInvariants {
     ReferenceShard shard = getShard(shardId);
     if (!shard.hasApplied(context)) {
       commandListener.accept(command);
-      keystreams.observeWrite(command.getWrite(), result);
+      keystreams.observeWrite(shardId, command.getWrite(), result);
       boolean isCopy = command.getWrite().getPutObject().getAwaitedNumber() != 0;
       long bucketId =
           command.hasExpireObjects()

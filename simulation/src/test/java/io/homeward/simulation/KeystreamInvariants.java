@@ -45,8 +45,12 @@ final class KeystreamInvariants {
 
   /**
    * The one upload that may have a secret, and whether each of its stored copies has been refused.
+   * {@code firstWriteIndex} is that of the first logged write with the secret.
    */
-  private record SecretUse(Object content, Map<List<Fragment>, Boolean> refusalsByFragments) {}
+  private record SecretUse(
+      Object content, long firstWriteIndex, Map<List<Fragment>, Boolean> refusalsByFragments) {}
+
+  private record WriteId(int shardId, long sessionId, int requestSlot, long sequence) {}
 
   /** A failover copies an upload's ciphertext into the extents of another home. */
   boolean mayMoveUploads;
@@ -61,6 +65,11 @@ final class KeystreamInvariants {
   private final Map<ByteString, SecretUse> usesBySecret = new HashMap<>();
   private final Map<ByteString, RangeMap<Long, List<Fragment>>> sourcesByKey = new HashMap<>();
 
+  /** Writes that a leader has logged without their mutation, and that were then refused. */
+  private final Map<WriteId, Long> refusalIndexesByWriteId = new HashMap<>();
+
+  private long writeIndex;
+
   KeystreamInvariants(
       Violations violations,
       LongFunction<Optional<ExtentRow>> findExtent,
@@ -70,7 +79,13 @@ final class KeystreamInvariants {
     this.findExtent = findExtent;
   }
 
-  void observeWrite(Write write, CommandResult result) {
+  void observeWrite(int shardId, Write write, CommandResult result) {
+    writeIndex++;
+    var id =
+        new WriteId(shardId, write.getSessionId(), write.getRequestSlot(), write.getSequence());
+    if (write.getIsNotDurable() && REFUSALS.contains(result.getStatus())) {
+      refusalIndexesByWriteId.putIfAbsent(id, writeIndex);
+    }
     if (write.getPutObject().getAwaitedNumber() != 0 && !write.getPutObject().hasSecret()) {
       // A standby's row has the secret already. Reading the standby checks these bytes.
       return;
@@ -78,6 +93,7 @@ final class KeystreamInvariants {
     if (write.hasPutObject()) {
       PutObject put = write.getPutObject();
       observeAttempt(
+          id,
           List.of(put.getKey(), put.getInfo(), put.getAwaitedNumber()),
           put.getSecret(),
           put.getFragmentsList(),
@@ -85,6 +101,7 @@ final class KeystreamInvariants {
     } else if (write.hasPutPart()) {
       PutPart put = write.getPutPart();
       observeAttempt(
+          id,
           List.of(put.getUploadId(), put.getPart()),
           put.getSecret(),
           put.getFragmentsList(),
@@ -133,21 +150,29 @@ final class KeystreamInvariants {
 
   /** {@code content} identifies the client's request, and with it the plaintext. */
   private void observeAttempt(
-      Object content, ContentSecret secret, List<Fragment> fragments, CommandResult result) {
+      WriteId id,
+      Object content,
+      ContentSecret secret,
+      List<Fragment> fragments,
+      CommandResult result) {
     if (!secret.getValue().isEmpty()) {
       SecretUse use =
           usesBySecret.computeIfAbsent(
-              secret.getValue(), _ -> new SecretUse(content, new HashMap<>()));
+              secret.getValue(), _ -> new SecretUse(content, writeIndex, new HashMap<>()));
       Map<List<Fragment>, Boolean> refusals = use.refusalsByFragments();
+      // A late duplicate can be the first to show the fragments of an attempt that was refused
+      // before all others.
+      boolean wasRefusedFirst =
+          REFUSALS.contains(result.getStatus())
+              && refusalIndexesByWriteId.getOrDefault(id, writeIndex) < use.firstWriteIndex();
       violations.check(
           use.content().equals(content)
               && (refusals.isEmpty()
                   || refusals.containsKey(fragments)
-                  || (mayMoveUploads && !refusals.containsValue(false))
-                  || (mayShipUploadsHome
-                      && refusals.size() == 1
-                      && !refusals.containsValue(false)
-                      && fragments.stream().allMatch(isAtHome))),
+                  || (!refusals.containsValue(false) && mayRepeat(refusals.size(), fragments))
+                  || (wasRefusedFirst
+                      && refusals.keySet().stream()
+                          .allMatch(later -> mayRepeat(refusals.size(), later)))),
           "E1: two attempts share a secret");
       refusals.merge(fragments, REFUSALS.contains(result.getStatus()), Boolean::logicalOr);
       return;
@@ -162,6 +187,11 @@ final class KeystreamInvariants {
           "E2: extentId=%x is marked as encrypted, and holds plaintext",
           fragment.getExtentId());
     }
+  }
+
+  private boolean mayRepeat(int refusedCount, List<Fragment> fragments) {
+    return mayMoveUploads
+        || (mayShipUploadsHome && refusedCount == 1 && fragments.stream().allMatch(isAtHome));
   }
 
   private static void encryptRange(byte[] bytes, SecretRange range) {
