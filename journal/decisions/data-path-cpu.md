@@ -35,6 +35,19 @@ The saving is about the same at each length, while the price, a second write, gr
 rises in inverse proportion for shorter ones. A busy disk still has long queues written once. At least 1 ms between the journal's syncs took
 the first row to 81 µs, for 0.4 ms at the median, and stays a setting.
 
+At full size, with coded batches, one run each on the same machines:
+
+| | Cores | p50 | Written to the disks |
+|---|---|---|---|
+| Every append direct | 110 | +58 | 5.9 GB/s |
+| **91% through the journal** | **103** | +54 | 9.1 GB/s |
+
+Other machines had sustained only 7.7 GB/s. Diverting long queues does not suffice there: by arithmetic, a replica that gets 3 MB/s has 128 KiB queued
+only after 43 ms. So once the journal spends half of its time in writes of 8 ms or more, the limit is the same for all lengths for 10 s.
+That takes about 140 ms, which recur every 10 s while the disk stays too slow for both writes. It is tested in virtual time, and was not measured on a saturated disk.
+
+Segments of 32 MiB instead of 8 took the replicas' writes from 31 to 20 µs per append of 40 KB, with 28 replicas, in two runs each. The totals were 157 and 160 against 159 and 149 µs, so the size stays.
+
 ## JVM options
 
 Four nearby regions of one cluster had different options, and each 4,000 uploads/s of 4 KB. A quiet machine with 32 cores, in memory, six runs.
@@ -82,3 +95,6 @@ and messages at a lower rate, and that costs latency.
 
 **750 KB on 12 ms** is out of reach of the data path alone. At 150 uploads/s, the index's threads took 5.8 of 21.6 ms, and the home's gateways and the pacer 2.4,
 none of which follows the bytes. MD5, TLS, sockets, copies and disk calls on the nearby nodes took about 4.4.
+
+**70 cores at full size are missed,** with 103 against the 105 of release 0.4.0 on the same machines. The disk threads fell from 18 to 14, and the nearby loops take 49.
+With coded extents, sending the copy home rose from 4.8 to 6.5 cores, and receiving it from 4.0 to 5.2. A stripe of 3 MB now takes eight reads instead of three; longer reads were not tried.

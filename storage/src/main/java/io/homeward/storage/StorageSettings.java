@@ -17,9 +17,9 @@ import java.util.Optional;
  *     turn it on where the device's operations are limited. See
  *     journal/decisions/nearby-latency.md.
  * @param journalBytesPerSecond the rate of small appends from which a fast disk gets those of 128
- *     KiB without the journal. It is twice as high for half that length. 0 halves their disk bytes
- *     at any rate, but doubles their syncs, which costs a tenth more CPU. Use it to spare an SSD.
- *     See journal/decisions/one-write-per-byte.md.
+ *     KiB without the journal. It is twice as high for half that length, unless the disk is
+ *     saturated. 0 halves their disk bytes at any rate, but doubles their syncs, which costs a
+ *     tenth more CPU. Use it to spare an SSD. See journal/decisions/one-write-per-byte.md.
  * @param scrubBytesPerSecond the most that the scrubber reads
  * @param scrubPause the least time between two passes of the scrubber
  * @param cacheRetention how long another region's bytes may stay in the read cache

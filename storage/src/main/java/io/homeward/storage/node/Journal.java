@@ -212,7 +212,7 @@ final class Journal {
             (_, failure) -> {
               if (failure == null) {
                 long durationNanos = scheduler.getNanoTime() - startNanos;
-                policy.recordJournalWrite(groupSize, durationNanos);
+                policy.recordJournalWrite(groupSize, durationNanos, startNanos + durationNanos);
                 syncWait.record(durationNanos, NANOSECONDS);
                 syncCounter.increment();
                 entryCounter.increment(group.size());

@@ -3,6 +3,7 @@ package io.homeward.storage.node;
 import io.homeward.common.load.DecayingSum;
 import io.homeward.storage.StorageSettings;
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /**
  * Decides which appends of uploads use the journal. It shares one sync among all replicas and needs
@@ -23,9 +24,17 @@ final class JournalPolicy {
   /** A longer chunk of a large upload goes straight to its file on any device. */
   private static final int MAX_SHORT_APPEND_BYTES = 128 << 10;
 
+  /** A device is saturated while the journal spends over half of its time in such writes. */
+  private static final Duration MIN_SLOW_WRITE_TIME = Duration.ofMillis(8);
+
+  /** Single writes end the saturation, so only a new attempt shows whether it would return. */
+  private static final Duration SATURATION_HOLD_TIME = Duration.ofSeconds(10);
+
   private final boolean isJournalRequired;
   private final long maxBytesPerSecond;
   private final DecayingSum smallAppendBytes = new DecayingSum(Duration.ofSeconds(1));
+  private final DecayingSum slowWriteSeconds = new DecayingSum(Duration.ofMillis(200));
+  private OptionalLong saturatedNanos = OptionalLong.empty();
   private boolean isDeviceFast;
   private int score;
 
@@ -54,12 +63,23 @@ final class JournalPolicy {
     }
     smallAppendBytes.add(byteCount, nowNanos);
     // The journal saves one sync of a growing file at any length, for byteCount more bytes.
-    double relativeCost = (double) byteCount / MAX_SHORT_APPEND_BYTES;
+    double relativeCost = isSaturated(nowNanos) ? 1 : (double) byteCount / MAX_SHORT_APPEND_BYTES;
     return !hasFastDataDisk()
         || (isShort && smallAppendBytes.getRate(nowNanos) * relativeCost < maxBytesPerSecond);
   }
 
-  void recordJournalWrite(int byteCount, long durationNanos) {
+  private boolean isSaturated(long nowNanos) {
+    return saturatedNanos.isPresent()
+        && nowNanos - saturatedNanos.getAsLong() < SATURATION_HOLD_TIME.toNanos();
+  }
+
+  void recordJournalWrite(int byteCount, long durationNanos, long nowNanos) {
+    if (durationNanos >= MIN_SLOW_WRITE_TIME.toNanos()) {
+      slowWriteSeconds.add(durationNanos / 1e9, nowNanos);
+      if (slowWriteSeconds.getRate(nowNanos) > 0.5) {
+        saturatedNanos = OptionalLong.of(nowNanos);
+      }
+    }
     long syncNanos = durationNanos - byteCount * TRANSFER_NANOS_PER_BYTE;
     score =
         Math.clamp(

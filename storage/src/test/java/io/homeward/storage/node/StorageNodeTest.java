@@ -135,6 +135,35 @@ class StorageNodeTest {
   }
 
   @Test
+  void writesShortAppendsOnceAtAHighRateAfterTheDiskWasSaturated() {
+    var fastCluster =
+        new SimulatedStorageCluster(1, StorageSettings.DEFAULTS.withJournalBytesPerSecond(1 << 20));
+    fastCluster.startDirectWrites(NODE);
+    InMemoryDisk disk = fastCluster.getDisk(NODE);
+
+    disk.setLatency(Duration.ofMillis(20));
+    appendAndCheckFile(fastCluster, SMALL_SIZE);
+    assertThat(appendAtAHighRateAndCheckFile(fastCluster)).isFalse();
+
+    for (int index = 0; index < 10; index++) {
+      appendAndCheckFile(fastCluster, 100);
+    }
+    disk.setLatency(InMemoryDisk.FAST_LATENCY);
+    fastCluster.scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(appendAndCheckFile(fastCluster, SMALL_SIZE)).isFalse();
+    assertThat(appendAtAHighRateAndCheckFile(fastCluster)).isTrue();
+
+    fastCluster.scheduler.runFor(Duration.ofSeconds(6));
+    assertThat(appendAtAHighRateAndCheckFile(fastCluster)).isFalse();
+  }
+
+  private static boolean appendAtAHighRateAndCheckFile(SimulatedStorageCluster cluster) {
+    appendAndCheckFile(cluster, LARGE_SIZE);
+    appendAndCheckFile(cluster, LARGE_SIZE);
+    return appendAndCheckFile(cluster, SMALL_SIZE);
+  }
+
+  @Test
   void syncsADirectAppendOnce() {
     var fastCluster =
         new SimulatedStorageCluster(1, StorageSettings.DEFAULTS.withJournalBytesPerSecond(0));
