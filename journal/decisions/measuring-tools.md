@@ -14,6 +14,7 @@ simulator's only thread 75 to 93%. Their queues passed for the store's latency, 
 | The generator takes a thread per 5,000 requests/s and per 500 MB/s | A request costs about 70 µs, half of it in the kernel. |
 | Its heap starts at 512 MB, touched; its own headers are not validated | Page faults were 7% of its event loops, and the collector's threads a further 15% of the process. A run of 14 s at 12,000/s took 21.6 s of CPU before and 19.0 s after, once each. |
 | It may connect for a third of its time, not an eighth | After a short stall, requests waited for connections. The gain was not measured by itself. |
+| With three seconds to spare before `--start-at`, it sends a second of uploads to a server of its own | At full size, cold generators turned a step to 60,000/s into 46,000 and then 82,000/s. In the first 2 s at 1,250/s, three alternating runs had a p99 lag of 358, 191 and 118 ms without it, and 10, 4 and 13 ms with it. |
 
 A model on one thread, with sockets on others, was not built: it would add two wake-ups to every segment.
 

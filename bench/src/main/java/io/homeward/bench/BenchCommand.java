@@ -146,7 +146,7 @@ public final class BenchCommand implements Callable<Integer> {
   private @Nullable Path outputFile;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     BenchTarget target = targetOptions.resolveTarget();
     List<String> farthestFirst =
         target.regions().keySet().stream()
@@ -182,6 +182,7 @@ public final class BenchCommand implements Callable<Integer> {
         startEpochSecond == null
             ? Instant.now().plusMillis(200)
             : Instant.ofEpochSecond(startEpochSecond);
+    GeneratorWarmUp.runBefore(start);
     LoadReport report =
         LoadGenerator.run(target, plan, start, targetOptions.findSimulatorProcessDirectory());
     if (outputFile != null) {

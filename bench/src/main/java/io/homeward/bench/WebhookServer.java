@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.homeward.common.EventLoops;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -28,12 +29,26 @@ final class WebhookServer implements AutoCloseable {
   private static final int THREAD_COUNT = 2;
   private static final int MAX_BODY_BYTES = 16 << 20;
 
+  private interface BodyReader {
+    void readBody(ByteBuf body) throws IOException;
+  }
+
   private final EventLoops loops = new EventLoops("webhook", THREAD_COUNT);
-  private final Consumer<JsonNode> onRecord;
+  private final BodyReader bodyReader;
 
   /** Several threads call {@code onRecord}, each before it answers the record's request. */
   WebhookServer(Consumer<JsonNode> onRecord) {
-    this.onRecord = onRecord;
+    bodyReader =
+        body -> JSON.readTree(ByteBufUtil.getBytes(body)).path("Records").forEach(onRecord);
+  }
+
+  private WebhookServer() {
+    bodyReader = _ -> {};
+  }
+
+  /** Returns a server that acknowledges any request without reading its body. */
+  static WebhookServer createDiscarding() {
+    return new WebhookServer();
   }
 
   /** Returns the bound address. */
@@ -70,7 +85,7 @@ final class WebhookServer implements AutoCloseable {
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request)
         throws IOException {
-      JSON.readTree(ByteBufUtil.getBytes(request.content())).path("Records").forEach(onRecord);
+      bodyReader.readBody(request.content());
       context.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT));
     }
