@@ -48,7 +48,7 @@ fake peers would duplicate the protocols. Neither was built, and compiler priori
 ## Decision
 
 While a gateway joins, `S3WarmUp` sends 2,000 uploads to a second `S3Server` on loopback, which has a random key, its own metrics and a store that discards them.
-It takes about 2 s, and nothing waits for it. It starts after the RPC listener, so that two threads do not initialize Netty at once.
+It takes about 2 s, and nothing waits for it: in a start from the release archive, it ended 1 s after the node was ready. It starts after the RPC listener, so that two threads do not initialize Netty at once.
 
 | Seven alternating restarts | p99 of the first 4 s | Uploads over +50, median | Until ready, median |
 |---|---|---|---|
