@@ -134,7 +134,13 @@ public final class BucketDeleter {
         .thenCompose(
             millis -> checkEmptiness(bucket).thenApply(outcome -> new Proposal(outcome, millis)))
         .exceptionally(_ -> Proposal.ABORT)
-        .thenCompose(proposed -> endAttempt(bucket, proposed, callerUpdater));
+        // A reopening needs no caller, whose refusal therefore does not wait for it.
+        .thenCompose(
+            proposed ->
+                endAttempt(
+                    bucket,
+                    proposed,
+                    proposed.outcome() == Outcome.DELETED ? callerUpdater : updater));
   }
 
   /**
