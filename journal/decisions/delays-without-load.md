@@ -37,6 +37,29 @@ The model, in virtual time. "+N" is ms over the round trip.
 The last row is the cost. A real loss of nearby capacity looks like a slow network until the peak throughput has decayed, so admitted requests wait
 about a second longer for some 20 s. Likewise, a client with thousands of connections that saturates the nearby disks keeps up to 1 s queued there instead of 0.3.
 
+On a dedicated machine, three alternating runs of `benchmarks/overload.sh listings spike`, with 13 nodes on 8 cores, and 2,000 uploads/s that rise to 15,000 for 15 s.
+The builds differ only in this change, the [attempt of yielding flows](../bugs/listings-refused-under-jitter.md) and the [withdrawal](slow-gateways.md). The generator was seconds late in five of the six spikes.
+
+| Measure | Before | After |
+|---|---|---|
+| Spike: uploads that failed three attempts, of 275,000 | 13,417, 15,448, 13,735 | 349, 2,122, 94 |
+| Spike: refused attempts | 132,000, 147,000, 139,000 | 29,000, 65,000, 17,000 |
+| Beside 800 listings/s: the uploads' p99 | +138, +94, +62 | +81, +130, +89 |
+| Listings served, of 12,000 | 4,854, 7,088, 7,251 | 6,014, 4,661, 6,160 |
+
+## A shard's backlog after a step
+
+With this change, a full-size run still refused 6,430 uploads 4 s after its step, while one leader fell behind for 3 s. `ShardBacklogTest` shows a cause that fits. A flow sheds after 1 s instead of 2 if its queue
+would need 3 s to drain. A shard's flow is only a second old then, and starts a third of the arrivals while the leader's own queue drains, so the prediction was far too long. Those flows now wait the full 2 s.
+That alone let a shard that stays overloaded swing back to a queue of 1.4 s, because the end of its first queue counted as jitter. One step of the delay now counts as at most 200 ms, and the second peak is below 1 s.
+Predicting from the completions instead saved only the first row below.
+
+| The shard's capacity for 3 s, as a share of its load | Refused before | After; the longest upload |
+|---|---|---|
+| 0.7 | 1,605 | None; 1.9 s |
+| 0.6 | 5,518 | None; 2.3 s |
+| 0.5 | 6,806 | None; 2.7 s |
+
 ## What stands in the way
 
 A delay above 1 s still lowers the limit, since admission and the commit must fit into the same 5 s. A region whose network or disks are saturated is

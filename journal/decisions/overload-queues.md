@@ -180,6 +180,9 @@ The quiet run's goodput is below the 2,200/s of the previous section, whose gate
 In a profile of the saturated core, the kernel took 31%, the collector 9% and the compilers 6%, and no method of ours stood out. `RetryStormTest` still fails. It keeps the former cost of 45 µs, but the real node also exceeds its 10 s.
 Shedding also begins only 1 to 3 s into a spike, which is the price of refusing nothing after a step.
 
+A later run of that spike at 15,000/s, on reserved cores and [with tolerated delays](delays-without-load.md), recovered in 6 s without a timeout. It refused 35,000 attempts per second, but stored only about 170.
+On a core that other processes shared it refused 17,000 per second, 18,828 attempts timed out, and it recovered in 28 s. So the core's rate of refusals still decides, and goodput and recovery compete for it.
+
 ### The errors of the cluster's spike
 
 They were the generator's. Each thread could open 20,000 connections, which was the limit of the whole process, and gateways hold requests for 2 s before they shed. It now divides its file descriptors

@@ -31,6 +31,8 @@ In the first version, a gateway that had returned early for lack of room forgot 
 | An SDK's pool of connections to a name with five addresses | 189 | **200** |
 | A balancer that picks the fewest open requests, without health checks | 189 | 411 |
 
+Release 0.4.0 had a p99 of 516 and 430 with the first two kinds of client. At full size with pools, five of 48 gateways withdrew, six times in all and for 15 s each where they returned before the end.
+
 The gateway withdrew once per fault, and was ready 2 to 5 s after it. Confining the node to a core with three busy processes did not slow it, and was dropped from the script.
 
 ## Not covered

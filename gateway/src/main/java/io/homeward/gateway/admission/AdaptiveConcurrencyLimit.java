@@ -107,8 +107,10 @@ final class AdaptiveConcurrencyLimit {
     baseLatency.addSample(
         Math.max(0, latency.getNanos(nowNanos) - (long) (delaySeconds * 1e9)), nowNanos);
     double increaseSeconds = delaySeconds - lastDelaySeconds;
-
-    jitter.addSample((long) (1e9 * Math.abs(increaseSeconds - lastIncreaseSeconds)), nowNanos);
+    // The end of a long queue is one large step, which must not raise the target again.
+    double jitterSeconds =
+        Math.min(MAX_JITTER_MARGIN_SECONDS, Math.abs(increaseSeconds - lastIncreaseSeconds));
+    jitter.addSample((long) (1e9 * jitterSeconds), nowNanos);
     lastDelaySeconds = delaySeconds;
     lastIncreaseSeconds = increaseSeconds;
     recoveredSeconds =

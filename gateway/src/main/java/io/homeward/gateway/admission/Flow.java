@@ -114,6 +114,13 @@ final class Flow {
 
   private final Scheduler scheduler;
   private final RequestKind kind;
+
+  /**
+   * A shard's flow is as young as the shard's queue, and starts little while that drains. Its rate
+   * would predict a far too long wait.
+   */
+  private final boolean predictsDrainTime;
+
   private final AdaptiveConcurrencyLimit limit;
 
   private final RefusalCounter refusalCounter;
@@ -145,9 +152,11 @@ final class Flow {
       Scheduler scheduler,
       RandomGenerator random,
       RequestKind kind,
+      boolean predictsDrainTime,
       RefusalCounter refusalCounter) {
     this.scheduler = scheduler;
     this.kind = kind;
+    this.predictsDrainTime = predictsDrainTime;
     this.refusalCounter = refusalCounter;
     limit = new AdaptiveConcurrencyLimit(random);
     sheddingEndNanos = scheduler.getNanoTime();
@@ -427,7 +436,9 @@ final class Flow {
         waitingRequests.size() / Math.max(admissions.getRate(nowNanos), getUsualRate(nowNanos));
     return (scaledCount > MAX_WAITING_COUNT && waitNanos > MAX_WAIT_NANOS / 20)
         || waitNanos > MAX_WAIT_NANOS
-        || (waitNanos > MAX_WAIT_NANOS / 2 && drainSeconds > MAX_DRAIN_SECONDS);
+        || (predictsDrainTime
+            && waitNanos > MAX_WAIT_NANOS / 2
+            && drainSeconds > MAX_DRAIN_SECONDS);
   }
 
   boolean isShedding(long nowNanos) {

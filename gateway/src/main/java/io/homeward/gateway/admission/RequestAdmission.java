@@ -95,7 +95,8 @@ public final class RequestAdmission {
     this.scheduler = scheduler;
     this.random = random;
     this.pathDelay = pathDelay;
-    shardFlows = new ShardFlows(pathDelay, this::createFlow);
+    shardFlows =
+        new ShardFlows(pathDelay, kind -> createFlow(kind, /* predictsDrainTime= */ false));
     Timer loopWait = WaitStage.EVENT_LOOP.register(meters);
     loopDelay = new LoopDelayProbe(scheduler, nanos -> loopWait.record(nanos, NANOSECONDS));
     updatedNanos = scheduler.getNanoTime();
@@ -116,7 +117,9 @@ public final class RequestAdmission {
     updateLimitsIfDue();
     long nowNanos = scheduler.getNanoTime();
     Flow flow =
-        flows.computeIfAbsent(new FlowKey(accessKeyId, homeRegion, kind), _ -> createFlow(kind));
+        flows.computeIfAbsent(
+            new FlowKey(accessKeyId, homeRegion, kind),
+            _ -> createFlow(kind, /* predictsDrainTime= */ true));
     recordCost(flow, nowNanos);
     return startTimerIfWaiting(flow.admitRequest(nowNanos));
   }
@@ -132,8 +135,8 @@ public final class RequestAdmission {
                         permit, accessKeyId, shardId, kind, scheduler.getNanoTime())));
   }
 
-  private Flow createFlow(RequestKind kind) {
-    return new Flow(scheduler, random, kind, () -> countRefusal(kind));
+  private Flow createFlow(RequestKind kind, boolean predictsDrainTime) {
+    return new Flow(scheduler, random, kind, predictsDrainTime, () -> countRefusal(kind));
   }
 
   private CompletableFuture<RequestPermit> startTimerIfWaiting(
