@@ -28,8 +28,21 @@ class BucketDeadlineTest {
   }
 
   @Test
-  void refusesInTimeIfAShardDoesNotConfirmTheChange() {
+  void finishesAChangeThatAShardConfirmsLateWhileHomeAnswers() {
+    setLinkDelay(Duration.ofMillis(250));
     cluster.shards.unreachableShardIds.add(1);
+    cluster.scheduler.schedule(Duration.ofSeconds(6), cluster.shards.unreachableShardIds::clear);
+
+    var change = startRequest(buckets -> buckets.setCors(BUCKET_NAME, "<cors/>"));
+    cluster.scheduler.runFor(Duration.ofSeconds(20));
+
+    assertThat(change).isCompleted();
+  }
+
+  @Test
+  void refusesInTimeIfHomeIsLostBeforeItConfirmsTheChange() {
+    cluster.shards.unreachableShardIds.add(1);
+    cluster.scheduler.schedule(Duration.ofMillis(500), () -> setLinkDelay(Duration.ofMinutes(1)));
 
     assertRefusedInTime(startRequest(buckets -> buckets.setCors(BUCKET_NAME, "<cors/>")));
   }

@@ -2,6 +2,7 @@ package io.homeward.cluster.map;
 
 import io.homeward.cluster.ClusterException;
 import io.homeward.common.Cancellable;
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.ClusterMap;
@@ -12,29 +13,43 @@ import java.util.function.Function;
 
 /**
  * Limits the time of one request that takes several steps, some of which change the map. The
- * request fails at its deadline, unless the map's leader has just answered it. It then has no
- * proposal that could still apply, and makes no further one (I3). Use it on the scheduler of the
- * updater.
+ * request fails at its deadline only if the map's leader is silent, since the steps can be slow on
+ * a congested link. It then has no proposal that could still apply, and makes no further one (I3).
+ * Use it on the scheduler of the updater.
  */
 final class ChangeDeadline {
+  /** A request that is older than this reads the map at this period, to learn of a silence. */
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+
   private final Scheduler scheduler;
+  private final Cancellable probeTimer;
   private final CompletableFuture<Void> expiry = new CompletableFuture<>();
   private long deadlineNanos;
   private int proposalCount;
   private boolean isExpired;
   private Cancellable timer;
 
-  ChangeDeadline(Scheduler scheduler, Duration timeout) {
+  ChangeDeadline(Scheduler scheduler, MapGroupClient groupClient, Duration timeout) {
     this.scheduler = scheduler;
     deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
     timer = scheduler.schedule(timeout, this::checkDeadline);
+    probeTimer =
+        scheduler.scheduleRepeatedly(
+            PROBE_INTERVAL,
+            () ->
+                Futures.completeOn(scheduler, groupClient.refresh())
+                    .thenRun(() -> extendDeadline(Deadlines.GIVE_UP)));
   }
 
   /** Returns the outcome of {@code request}, or a failure once it has expired. */
   <T> CompletableFuture<T> limitRequest(CompletableFuture<T> request) {
     CompletableFuture<T> result = Futures.completeOn(scheduler, request).copy();
     expiry.thenRun(() -> result.completeExceptionally(createFailure()));
-    return result.whenComplete((_, _) -> timer.cancel());
+    return result.whenComplete(
+        (_, _) -> {
+          timer.cancel();
+          probeTimer.cancel();
+        });
   }
 
   /** Passes {@code function} to {@code queueChange}, and tracks the proposals that include it. */
@@ -49,8 +64,7 @@ final class ChangeDeadline {
                 throw createFailure();
               }
               proposalCount += isProposed.getAndSet(true) ? 0 : 1;
-              long expiryNanos = scheduler.getNanoTime() + MapGroupClient.REQUEST_TIMEOUT.toNanos();
-              deadlineNanos += Math.max(0, expiryNanos - deadlineNanos);
+              extendDeadline(MapGroupClient.REQUEST_TIMEOUT);
               return function.apply(map);
             });
     change.whenComplete(
@@ -61,6 +75,11 @@ final class ChangeDeadline {
                   failIfSettled();
                 }));
     return change;
+  }
+
+  private void extendDeadline(Duration minRemainingTime) {
+    deadlineNanos +=
+        Math.max(0, scheduler.getNanoTime() + minRemainingTime.toNanos() - deadlineNanos);
   }
 
   private void checkDeadline() {

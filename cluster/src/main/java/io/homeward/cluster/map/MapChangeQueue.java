@@ -35,6 +35,10 @@ final class MapChangeQueue {
     this.random = random;
   }
 
+  MapGroupClient getGroupClient() {
+    return groupClient;
+  }
+
   <T> CompletableFuture<T> queueChange(
       Function<ClusterMap.Builder, T> function, boolean needsRefresh) {
     var change = new Change<>(function, needsRefresh);

@@ -53,7 +53,7 @@ public final class MapUpdater {
     return Futures.startOn(
         scheduler,
         () -> {
-          var newDeadline = new ChangeDeadline(scheduler, timeout);
+          var newDeadline = new ChangeDeadline(scheduler, queue.getGroupClient(), timeout);
           return newDeadline.limitRequest(
               request.apply(new MapUpdater(queue, scheduler, precondition, newDeadline)));
         });
