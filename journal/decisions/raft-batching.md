@@ -94,4 +94,4 @@ The two changes of threads and the log's own device were not. No part of JRaft w
 threads are a small share.
 
 A busy group now proposes twice per interval instead of in every second one, because the latency is worth
-more than the CPU; see [commit-path.md](commit-path.md).
+more than the CPU; see [commit-path.md](commit-path.md). The interval has since become 2 ms at every rate; see [leader-thread.md](leader-thread.md).
