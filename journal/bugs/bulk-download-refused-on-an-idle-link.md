@@ -9,7 +9,7 @@ So a queue of 13 s seemed far longer, for just the time that six attempts take: 
 
 **Fix.** A download that may wait repeats the check every second, and is refused only after ten. A flow that counts as overloaded is still refused at once.
 
-**Cost.** The part of a burst that would really wait too long gets its `SlowDown` 10 s later. The case then had no failure and took 47 s, against 32 and 38 with failures, in single runs on a busy machine.
+**Cost.** The part of a burst that would really wait too long gets its `SlowDown` 10 s later. Two runs then had no failure and took 47 and 30 s, against 32 and 38 with failures, on a busy machine.
 A client that opens its connections over more than 5 s still needs a retry.
 
 **Test.** `DownloadOverloadTest.refusesNothingOfABurstOnALinkThatStartsSlowly`.

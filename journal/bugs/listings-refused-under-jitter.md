@@ -23,6 +23,9 @@ A fixed pool of connections does not grow, and keeps yielding. A flow that has s
 
 **Cost.** Until a storm of reads sheds, which takes 1 to 2 s, it may add up to 300 ms to the uploads' delay.
 
+**Runs of the final build.** Two refused nothing, one of them on reserved cores. An earlier one, at a load average of about 130, had 69% of the listings and 38% of the uploads refused, and 249 uploads timed out.
+Its cluster was probably short of cores; that was not traced.
+
 **Remaining.** With a later change to the jitter's estimate, 3 of those 80 seeds failed, all where the delay's mean is 60 or 120 ms and its peaks exceed a yielding flow's longest target of 300 ms.
 Once such a flow sheds, about 90% of it is refused while the delay stays above the usual one.
 
