@@ -1,7 +1,5 @@
 package io.homeward.operations;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -22,7 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The part of {@code fsck} that finds the rows whose master key no gateway has. Its calls block.
+ * Finds the rows whose master key no gateway has, for {@code fsck} and failovers. Its calls block.
  */
 record MasterKeyCheck(OperationsContext context) {
   /**
@@ -47,6 +45,21 @@ record MasterKeyCheck(OperationsContext context) {
                 .build());
   }
 
+  /**
+   * Refuses a planned failover to a standby that an earlier release has made depend on a lost key.
+   */
+  void checkStandby(Bucket primary) {
+    if (!primary.getSettings().getStandby().getSharesMasterKeys()) {
+      findLoadedKeys()
+          .ifPresent(
+              keys ->
+                  context
+                      .startCall(
+                          () -> new MasterKeyScan(context.router()).checkStandby(primary, keys))
+                      .join());
+    }
+  }
+
   /** Scans the versions and parts of all buckets and standbys. */
   FsckReport addFindings(FsckReport report) {
     Optional<MasterKeyIds> loadedKeys = findLoadedKeys();
@@ -59,7 +72,10 @@ record MasterKeyCheck(OperationsContext context) {
       String name = "shard " + shard.getId();
       var request = FindKeysRequest.newBuilder().setLoadedMasterKeys(loadedKeys.get());
       if (!report.unreachable().contains(name)) {
-        scansByName.put(name, context.startCall(() -> scanShard(shard, request, bucketIds)));
+        scansByName.put(
+            name,
+            context.startCall(
+                () -> new MasterKeyScan(context.router()).scanShard(shard, request, bucketIds)));
       }
     }
     List<String> unchecked =
@@ -75,25 +91,6 @@ record MasterKeyCheck(OperationsContext context) {
         copies.stream().mapToLong(copy -> bucketIds.count(copy.getId())).sum(),
         unchecked,
         copies.stream().map(copy -> describeCopy(copy, bucketIds.count(copy.getId()))).toList());
-  }
-
-  /** Scans the versions, and then the parts of uploads. */
-  private CompletableFuture<Void> scanShard(
-      Shard shard, FindKeysRequest.Builder request, Multiset<Long> bucketIds) {
-    return context
-        .router()
-        .findKeys(shard.getId(), request.build())
-        .thenCompose(
-            found -> {
-              found.getKeysList().forEach(key -> bucketIds.add(key.getBucketId()));
-              request.setCursor(found.getNextCursor());
-              if (!found.getNextCursor().isEmpty()) {
-                return scanShard(shard, request, bucketIds);
-              }
-              return request.getScansUploads()
-                  ? completedFuture(null)
-                  : scanShard(shard, request.setScansUploads(true), bucketIds);
-            });
   }
 
   private static String describeCopy(Bucket copy, int count) {

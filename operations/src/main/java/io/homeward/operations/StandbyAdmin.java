@@ -127,6 +127,9 @@ record StandbyAdmin(OperationsContext context) {
             "Bucket %s is in %s already.".formatted(primary.getName(), primary.getHomeRegion()),
             primary.getId());
       }
+      if (!step.acceptDataLoss()) {
+        new MasterKeyCheck(context).checkStandby(primary);
+      }
       StandbyBucket standby = primary.getSettings().getStandby();
       return Progress.createRunning(
           "Failing over bucket %s from %s to %s."
@@ -175,6 +178,7 @@ record StandbyAdmin(OperationsContext context) {
         return Progress.createRunning(
             "Copying the rows of bucket %s to %s.".formatted(step.bucket(), step.region()));
       }
+      new MasterKeyCheck(context).checkStandby(bucket);
       targetId = bucket.getSettings().getStandby().getId();
     }
     StandbyBucket former =

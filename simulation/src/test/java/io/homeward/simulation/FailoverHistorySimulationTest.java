@@ -3,15 +3,19 @@ package io.homeward.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.BucketLease;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Revocations;
 import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
+import io.homeward.gateway.encryption.MasterKeys;
+import io.homeward.operations.MasterKeyScan;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.RegionState;
+import io.homeward.protocol.encryption.MasterKeyIds;
 import io.homeward.protocol.index.LookupRequest;
 import io.homeward.protocol.index.StandbyCommand;
 import io.homeward.protocol.object.ObjectInfo;
@@ -134,6 +138,19 @@ class FailoverHistorySimulationTest {
                         .standbys()
                         .resyncStandby(TestMaps.BUCKET_NAME, true)))
         .hasMessageContaining("it has lost the bytes of keys=[key]");
+  }
+
+  @Test
+  void findsAStandbyThatNeedsAMissingMasterKey() {
+    assertThat(operator.getPrimary().getSettings().getStandby().getSharesMasterKeys()).isTrue();
+    await(checkMasterKeysOfStandby());
+    cluster.masterKeys = new MasterKeys(List.of(ByteString.copyFrom(new byte[32])));
+    operator.cutPower("usw");
+    await(operator.putObject("usw", "protected"));
+    operator.waitForCatchUp();
+
+    assertThatThrownBy(() -> await(checkMasterKeysOfStandby()))
+        .hasMessageContaining("1 versions in the standby");
   }
 
   @Test
@@ -322,6 +339,11 @@ class FailoverHistorySimulationTest {
     await(bucketOperator.addStandby(region));
     cluster.invariants.standbys.forgetStandbys();
     bucketOperator.waitForCatchUp();
+  }
+
+  private CompletableFuture<Void> checkMasterKeysOfStandby() {
+    return new MasterKeyScan(operator.getProcess("sin").router())
+        .checkStandby(operator.getPrimary(), MasterKeyIds.getDefaultInstance());
   }
 
   private ObjectInfo uploadOnePart(String key) {

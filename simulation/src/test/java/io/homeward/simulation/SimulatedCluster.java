@@ -11,6 +11,7 @@ import io.homeward.cluster.view.MapSpread;
 import io.homeward.common.Futures;
 import io.homeward.consensus.testing.InMemoryConsensus;
 import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.gateway.encryption.MasterKeys;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.GroupPlacement;
@@ -103,6 +104,9 @@ final class SimulatedCluster {
 
   /** Change it before the timeline runs. */
   GatewaySettings gatewaySettings;
+
+  /** A change applies to the nodes that start afterwards. */
+  MasterKeys masterKeys = MasterKeys.NONE;
 
   /** Whether every request to a notification target is lost. */
   boolean areTargetsDown;

@@ -21,7 +21,6 @@ import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.gateway.common.MemoryBudgets;
 import io.homeward.gateway.common.SharedLinkState;
 import io.homeward.gateway.encryption.ContentKeys;
-import io.homeward.gateway.encryption.MasterKeys;
 import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.read.SourceReader;
 import io.homeward.gateway.relay.Relay;
@@ -274,7 +273,7 @@ final class SimulatedNode {
                 METERS,
                 new SharedLinkState(),
                 MemoryBudgets.create(GatewaySettings.DEFAULTS),
-                new ContentKeys(view, cluster.encryptsByDefault, MasterKeys.NONE)),
+                new ContentKeys(view, cluster.encryptsByDefault, cluster.masterKeys)),
             services.buckets(),
             new ShardedIndexClient(router, METERS),
             catalog,

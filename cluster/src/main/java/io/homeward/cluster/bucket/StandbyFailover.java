@@ -451,7 +451,10 @@ public final class StandbyFailover {
     settings
         .setMinimumNumber(handover.nextNumber())
         .setStandby(
-            StandbyBucket.newBuilder().setId(bucket.getId()).setHomeRegion(bucket.getHomeRegion()));
+            StandbyBucket.newBuilder()
+                .setId(bucket.getId())
+                .setHomeRegion(bucket.getHomeRegion())
+                .setSharesMasterKeys(promoted.getSharesMasterKeys()));
     if (view.getSnapshot().featureVersion() >= FeatureVersion.V5) {
       NotificationTargets.recordFormerHome(settings, bucket.getHomeRegion());
     }

@@ -212,7 +212,8 @@ public final class StandbyService {
         .setStandby(
             StandbyBucket.newBuilder()
                 .setId(Standbys.createStandbyId(bucket.getId(), random))
-                .setHomeRegion(region));
+                .setHomeRegion(region)
+                .setSharesMasterKeys(map.getFeatureVersion() >= FeatureVersion.V5));
     attachStandby(bucket.getSettingsBuilder(), map);
   }
 
