@@ -2,6 +2,7 @@ package io.homeward.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.testing.TestMaps;
@@ -9,13 +10,13 @@ import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.operations.erase.ErasureRun;
+import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.protocol.object.CompletedPart;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,7 +73,6 @@ class CompletionRecordSimulationTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "NoSuchUpload for the repeated completion")
   void answersARepeatedCompletionAfterAPlannedFailover() {
     cluster.await(operator.addStandby("fra"));
     operator.waitForCatchUp();
@@ -89,6 +89,32 @@ class CompletionRecordSimulationTest {
                     failure != null && CheckedClient.hasReason(failure, Reason.NO_SUCH_UPLOAD)));
     assertThat(isNoSuchUpload).as("NoSuchUpload for the repeated completion").isFalse();
     assertThat(repeat.join().getMd5()).isEqualTo(completedObject.getMd5());
+  }
+
+  @Test
+  void answersOnlyTheSameCompletionOfANoncurrentVersionAfterAMove() {
+    cluster.invariants.isBucketMoving = true;
+    cluster.await(
+        operator
+            .getProcess("sin")
+            .buckets()
+            .changeSettings(
+                TestMaps.BUCKET_NAME,
+                settings -> settings.setVersioning(VersioningState.VERSIONING_STATE_ENABLED)));
+    cluster.await(operator.putObject("sin", KEY));
+    cluster.await(operator.addStandby("fra"));
+    operator.waitForCatchUp();
+    cluster.await(operator.moveBucket("fra"));
+
+    assertThat(cluster.await(completeUpload()).getVersion())
+        .isEqualTo(completedObject.getVersion());
+
+    completion =
+        completion.toBuilder()
+            .setParts(0, completion.getParts(0).toBuilder().setPartNumber(2))
+            .build();
+    assertThatThrownBy(() -> cluster.await(completeUpload()))
+        .matches(failure -> CheckedClient.hasReason(failure, Reason.NO_SUCH_UPLOAD));
   }
 
   private CompletableFuture<ObjectInfo> completeUpload() {

@@ -1,5 +1,8 @@
 package io.homeward.shard.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.FeatureVersion;
@@ -33,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Multipart uploads and their parts. A method that refuses has changed nothing. */
 public final class UploadTable {
+  /** Limits the work of a completion that is repeated after a failover. */
+  private static final int MAX_SEARCHED_VERSION_COUNT = 32;
+
   private final NumberAllocator numbers;
   private final RangeOwnership ownership;
   private final ObjectTable objects;
@@ -82,6 +88,9 @@ public final class UploadTable {
   CommandResult completeUpload(
       KeyValueBatch batch, WriteTime time, long bucketId, CompleteUpload complete) {
     UploadCompletion completion = complete.getCompletion();
+    if (precedesFailover(batch, bucketId, completion.getUploadId())) {
+      return repeatFromVersion(KeyRows.read(batch, bucketId, complete.getKey()), completion);
+    }
     UploadRow upload = getUpload(batch, bucketId, complete.getKey(), completion.getUploadId());
     ByteString partsDigest = PartAssembly.digestPartList(completion);
     if (upload.hasCompletedObject()) {
@@ -96,13 +105,17 @@ public final class UploadTable {
     NavigableMap<Integer, SegmentRow> parts = readParts(batch, getNumber(upload));
     List<SegmentRow> segments = PartAssembly.selectParts(completion, parts);
     ObjectInfo info = PartAssembly.createObjectInfo(upload.getInfo(), completion, segments);
+    var row = ObjectRow.newBuilder().setInfo(info);
+    if (time.featureVersion() >= FeatureVersion.V5) {
+      row.setCompletionHash(hashCompletion(completion.getUploadId(), partsDigest));
+    }
     ObjectInfo stored =
         objects.addObject(
             batch,
             time,
             objects.readKey(batch, bucketId, complete.getKey()),
             completion.getCondition(),
-            ObjectRow.newBuilder().setInfo(info),
+            row,
             segments);
     for (CompletedPart part : completion.getPartsList()) {
       parts.remove(part.getPartNumber());
@@ -134,6 +147,35 @@ public final class UploadTable {
       completed.setMetadata(version.getInfo().getMetadata());
     }
     return CommandResult.newBuilder().setCompletedObject(removeHeaders(completed.build())).build();
+  }
+
+  /** A standby gets the versions, but not the records of their uploads. */
+  private static CommandResult repeatFromVersion(KeyRows key, UploadCompletion completion) {
+    long hash = hashCompletion(completion.getUploadId(), PartAssembly.digestPartList(completion));
+    ObjectRow row = key.findNewest();
+    for (int count = 0; row != null && count < MAX_SEARCHED_VERSION_COUNT; count++) {
+      if (row.getCompletionHash() == hash) {
+        PartAssembly.checkExpectedValues(completion, row.getInfo());
+        return CommandResult.newBuilder().setCompletedObject(removeHeaders(row.getInfo())).build();
+      }
+      row = key.findPredecessor(row);
+    }
+    throw createNoSuchUpload();
+  }
+
+  /** The result is stored, so this function must never change. It is not 0. */
+  private static long hashCompletion(String uploadId, ByteString partsDigest) {
+    return Hashing.sha256()
+            .newHasher()
+            .putBytes(partsDigest.toByteArray())
+            .putString(uploadId, UTF_8)
+            .hash()
+            .asLong()
+        | 1;
+  }
+
+  static boolean precedesFailover(KeyValueReader store, long bucketId, String uploadId) {
+    return parseUploadId(uploadId) < Fences.readMinimumNumber(store, bucketId);
   }
 
   static @Nullable ObjectRow findCompletedVersion(KeyValueReader store, UploadRow upload) {
@@ -314,7 +356,7 @@ public final class UploadTable {
         || upload.getBucketId() != bucketId
         || !upload.getInfo().getKey().equals(key)
         || !upload.getInfo().getUploadId().equals(uploadId)
-        || hasEndedInFailover(upload.getInfo(), Fences.readMinimumNumber(store, bucketId))) {
+        || precedesFailover(store, bucketId, uploadId)) {
       throw createNoSuchUpload();
     }
     return upload;

@@ -78,8 +78,14 @@ final class WriteResults {
             .setSessionEpoch(session.sessionEpoch)
             .setSequence(write.getSequence());
     if (result.hasCompletedObject() && write.getFeatureVersion() >= FeatureVersion.V5) {
-      row.setCompletedUploadNumber(
-          UploadTable.parseUploadId(write.getCompleteUpload().getCompletion().getUploadId()));
+      String uploadId = write.getCompleteUpload().getCompletion().getUploadId();
+      if (UploadTable.precedesFailover(batch, write.getBucketId(), uploadId)) {
+        // That number is another home's. The repetition had no effect, so a client may send it
+        // again.
+        row.setResult(ERASED_RESULT);
+      } else {
+        row.setCompletedUploadNumber(UploadTable.parseUploadId(uploadId));
+      }
     } else {
       row.setResult(result);
     }

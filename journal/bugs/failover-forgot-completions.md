@@ -1,0 +1,14 @@
+# After a failover, a repeated completion got `NoSuchUpload`
+
+**Found by** the authors, as a documented limit. An independent test by a model reproduced it for 10 of 10 objects.
+
+**How it showed.** A client that had not seen the answer to CompleteMultipartUpload repeated it after a planned failover. It got `NoSuchUpload`, although the object existed.
+
+**Cause.** Only the upload's record answered a repetition, and a standby gets versions, not uploads.
+
+**Fix.** From feature version 5, a multipart version has a hash of its upload's id and list of parts. A completion of an upload from before the last failover is answered from the
+version with that hash, among the key's newest 32. The hash leaves the index with its version, so an erasure needs no further step.
+
+**Cost.** 9 bytes per multipart version, and one more row read per completion. The repetition still gets `NoSuchUpload` once that version is destroyed, or if it was completed below feature version 5.
+
+**Tests.** `CompletionRecordSimulationTest.answersARepeatedCompletionAfterAPlannedFailover`, which was an expected failure, and `answersOnlyTheSameCompletionOfANoncurrentVersionAfterAMove`.
