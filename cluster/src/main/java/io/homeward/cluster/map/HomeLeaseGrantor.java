@@ -67,7 +67,9 @@ public final class HomeLeaseGrantor {
         .confirmCopy()
         .thenApply(
             isConfirmed -> {
-              if (!isConfirmed || HomeLease.getRemovalVersion(copy.getSnapshot(), home) != 0) {
+              if (!isConfirmed
+                  || !HomeLease.listGrantingRegions(copy.getSnapshot())
+                      .containsAll(List.of(home, ownRegion))) {
                 return UInt64Value.of(0);
               }
               recordGrant(home);
