@@ -12,6 +12,7 @@ import io.homeward.shard.leader.catalog.LeaderEnvironment;
 import io.homeward.shard.state.catalog.CatalogReader;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Has released plaintext rewritten at once, without its grace period, and reports the progress. */
 public record PlaintextEraser(LeaderEnvironment environment, CatalogLog log, String homeRegion) {
@@ -57,13 +58,25 @@ public record PlaintextEraser(LeaderEnvironment environment, CatalogLog log, Str
         .thenApply(_ -> page);
   }
 
+  /**
+   * No range becomes due by the cutoff of a lease, which a former leader with a faster clock may
+   * have put in the future.
+   */
+  static long computeDueMillis(ExtentPage page, long nowMillis) {
+    return CLOCK_MARGIN_MILLIS
+        + page.rows().stream()
+            .flatMap(row -> Stream.of(row.getLease(), row.getDisplacedLease()))
+            .mapToLong(lease -> lease.getCutoffMillis())
+            .reduce(nowMillis, Math::max);
+  }
+
   private CatalogResponse describePage(ExtentPage page) {
     return CatalogResponse.newBuilder()
         .setPlaintextErasure(
             PlaintextErasureResult.newBuilder()
                 .setLastExtentId(page.lastExtentId())
                 .setExtentCount(page.rows().size())
-                .setDueMillis(environment.getScheduler().getEpochMillis() + CLOCK_MARGIN_MILLIS)
+                .setDueMillis(computeDueMillis(page, environment.getScheduler().getEpochMillis()))
                 .setHasRunningTask(page.rows().stream().anyMatch(ExtentRow::hasLease)))
         .build();
   }
