@@ -25,6 +25,8 @@ does not slow the next failover. The scheduler yields after 2 ms, and a replay p
 In the three later runs with new leaders, the balancer tried 3, 8 and 26 transfers. With 60 runnable threads per core, most uploads failed in both builds.
 
 **Cost.** A leader that is paused while heartbeats are already late is replaced after up to 4 s. A killed one is still noticed by its sockets.
+In one run of `faults.sh` at 2,000 uploads/s, none failed, and the longest wait beyond the round trip was 683 ms for a pause and 383 for a kill.
+[Earlier runs](../decisions/failover.md) had 647 to 751, and 323 to 465.
 
 **Tests.** `SlowMessagesTest.aLeaderStaysWhileItsStallsGrowBeyondTheElectionTimeout`, `MessageGapsTest`, and `MovableSchedulerTest.fewLongTasksStarveNoTimer`.
 

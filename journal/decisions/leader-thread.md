@@ -30,16 +30,16 @@ Its host withheld cores in five of six runs, so one run at 30,000/s of 1 KB and 
 | **The follower's log thread reads the entries** from their own connection, and sends the response | Replication −0.15 at the p50. Quiet: −0.6 at 30,000/s, −0.3 at 10,000/s. | −3 µs. Quiet: 0 and −34. |
 | **An interval of 2 ms** at every rate; it was 4 below 16,000/s | At 10,000/s, −1.4 at the p50 and −1 to −3 at the p99. Quiet: −1.3. | **+27 to +38 µs at 10,000/s.** Quiet: +51. |
 | **All followers are eager** while the majority takes 2 to 40 ms | With each process stopped at random for 13% of the time, replication's p50 of 3.0, 1.6, 1.4 became 1.2, 0.8, 1.0, and its p99 of 16, 14, 10 became 10, 7, 8 | +16 µs at 20,000/s, while it applies |
-| **A leader's rows are written by another thread,** 200 commits at a time | Apply 0.9 to 0.65 at the p50, and 1.2 to 0.6 with random keys. Quiet: none at 10,000/s. | 2 to 5 µs less on the leader's thread in the same run; none in all |
+| **A leader's rows are written by another thread,** 200 commits at a time | Apply's p50 went from 0.9 to 0.65 and to 1.05 in two pairs, and from 1.2 to 0.6 with random keys. Quiet: none at 10,000/s. | 1 to 4 µs less on the leader's thread, but no less in all |
 | CRC64 by eight bytes; the schema check caches a field's type | Not measured | Not measured; they took about 6 and 0.4 µs |
 | **A saturated leader thread counts as slow,** and its shard moves | Only tested in virtual time | |
-| **One compaction at a time** per node, unless a store is far behind | Not measured; see below | |
+| **One compaction at a time** per node, unless a store is far behind | At 45,000/s the index's p99 was 7.5 while all shards compacted, and 6.3 to 7.3 otherwise. Not compared with no limit. | |
 
 The log thread blocks on the disk, which had ruled out this design in [index-threads.md](index-threads.md). Heartbeats and probes therefore stay on their connection.
-Followers write their rows themselves: with another thread on all five replicas, the writes took about 14 µs instead of 10.
+Followers write their rows themselves: with another thread on all five replicas, the writes took about 14 µs instead of 12.
 The upper limit of 40 ms for eager followers followed a guess that they harm a starved leader. Further runs showed that difference to be noise.
 
-All but the last two changes ran at full size, with changes to other parts, in turn with 0.4.0 on the same machines. In the burst, one run each:
+All but the last change ran at full size, with changes to other parts, in turn with 0.4.0 on the same machines. In the burst, one run each:
 
 | Mean, ms | 0.4.0 | Then |
 |---|---|---|
