@@ -18,4 +18,5 @@ A request that is a second old now reads the map every second, and each answer e
 **Cost.** Those reads. A shard that does not confirm while the map's leader answers still delays the 503 by 8 s. If home is lost over a second into a request, the 503 comes within 5 s of the loss, as it
 does [under backpressure](refusal-counted-from-the-loss-of-home.md), which stays open.
 
-**Tests.** `BucketDeadlineTest`, `CopyRaceTest.startsNoAttemptBeyondTheRequestsDeadline`.
+**Tests.** `BucketDeadlineTest`, `CopyRaceTest.startsNoAttemptBeyondTheRequestsDeadline`. `BucketDeadlineTest.refusesInTimeIfAShardDoesNotConfirmTheChange` is a `@KnownBug`:
+the change has no answer after 5 s, since each answer of the map's leader extends its deadline.

@@ -10,4 +10,5 @@ and acknowledged 10 writes that were lost.
 **Fix and cost.** [A lease for the whole home](../decisions/home-lease.md). A home without it also fails its health checks.
 
 **Tests.** `RemovedHomeSimulationTest`, `HomeLeaseTest`. They replace the expected failure in `LostHomeTest`, which demanded that the key leave a map copy that no message reaches.
+The former requires instead that the removed home refuses a revoked key's GET and PUT.
 `CutOffHomeSimulationTest` now expects service after a power cut in isolation only with `membership.requires_home_lease` off.

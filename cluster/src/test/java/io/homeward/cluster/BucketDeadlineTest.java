@@ -8,6 +8,7 @@ import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.common.Deadlines;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -25,6 +26,14 @@ class BucketDeadlineTest {
   @BeforeEach
   void waitForLeaders() {
     cluster.scheduler.runFor(Duration.ofSeconds(10));
+  }
+
+  @Test
+  @KnownBug(failureMessage = "answer within 5 s")
+  void refusesInTimeIfAShardDoesNotConfirmTheChange() {
+    cluster.shards.unreachableShardIds.add(1);
+
+    assertRefusedInTime(startRequest(buckets -> buckets.setCors(BUCKET_NAME, "<cors/>")));
   }
 
   @Test
@@ -106,7 +115,7 @@ class BucketDeadlineTest {
   private void assertRefusedInTime(CompletableFuture<?> request) {
     cluster.scheduler.runFor(Deadlines.REFUSAL);
 
-    assertThat(request).isDone();
+    assertThat(request).as("answer within 5 s").isDone();
     assertThat(cluster.awaitFailure(request)).isEqualTo(Reason.UNAVAILABLE);
   }
 }

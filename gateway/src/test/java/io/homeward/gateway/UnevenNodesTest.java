@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.math.Quantiles;
 import com.google.common.math.Stats;
 import io.homeward.gateway.common.GatewaySettings;
+import io.homeward.protocol.storage.AppendRequest;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,7 +106,7 @@ class UnevenNodesTest {
   }
 
   @Test
-  void leavesOwnNodeOnlyWhileItsDiskStalls() {
+  void leavesOwnNodeOnlyWhileItsDiskStallsBriefly() {
     runUploads(100);
     Runnable resumeDisk = fixture.disks.get(GATEWAY_NODE_ID).suspendOperations();
 
@@ -130,6 +132,91 @@ class UnevenNodesTest {
     runUploads(3 * UPLOADS_PER_SECOND);
 
     assertThat(fixture.meters.get("homeward.gateway.hedges").counter().count()).isLessThan(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void keepsReplicaOnOwnNodeWhilePeersStall(long seed) {
+    fixture = new GatewayFixture(GatewaySettings.DEFAULTS, seed);
+    var random = new Random(seed);
+    for (int nodeId = GATEWAY_NODE_ID + 1; nodeId <= LAST_NODE_ID; nodeId++) {
+      scheduleStalls(nodeId, /* meanGapMillis= */ 400, /* seconds= */ 10, random);
+    }
+
+    runUploads(10 * UPLOADS_PER_SECOND);
+
+    assertThat(contents.keySet())
+        .filteredOn(key -> !fixture.listNodeIds(key).contains(GATEWAY_NODE_ID))
+        .hasSizeLessThan(contents.size() / 100);
+  }
+
+  @Test
+  void leavesOwnNodeOnlyWhileItsAppendsAreLate() {
+    runUploads(100);
+    fixture.network.setDropFilter(
+        message ->
+            message.targetNodeId() == GATEWAY_NODE_ID && message.body() instanceof AppendRequest);
+
+    assertThat(Stats.of(runUploads(100)).max()).isLessThan(50);
+    assertThat(fixture.listNodeIds("key199")).doesNotContain(GATEWAY_NODE_ID);
+
+    fixture.network.setDropFilter(_ -> false);
+    fixture.scheduler.runFor(Duration.ofSeconds(60));
+    runUploads(1);
+    assertThat(fixture.listNodeIds("key200")).contains(GATEWAY_NODE_ID);
+  }
+
+  @Test
+  void hedgesFewChunksWhileOwnNetworkHasGrowingQueue() {
+    runUploads(UPLOADS_PER_SECOND);
+    long startNanos = fixture.scheduler.getNanoTime();
+    fixture.network.setDelay(
+        (from, _) ->
+            Duration.ofMillis(1)
+                .plusNanos(
+                    from == GATEWAY_NODE_ID
+                        ? 2 * (fixture.scheduler.getNanoTime() - startNanos)
+                        : 0));
+
+    runUploads(2 * UPLOADS_PER_SECOND);
+
+    assertThat(fixture.meters.get("homeward.gateway.hedges").counter().count()).isLessThan(125);
+  }
+
+  @Test
+  @KnownBug(failureMessage = "replica nodes after the stall")
+  void leavesOwnNodeOnlyWhileItsDiskStalls() {
+    runUploads(100);
+    Runnable resumeDisk = fixture.disks.get(GATEWAY_NODE_ID).suspendOperations();
+
+    assertThat(Stats.of(runUploads(100)).max()).isLessThan(50);
+    assertThat(fixture.listNodeIds("key199")).doesNotContain(GATEWAY_NODE_ID);
+
+    resumeDisk.run();
+    runUploads(UPLOADS_PER_SECOND);
+    runUploads(UPLOADS_PER_SECOND);
+    assertThat(fixture.listNodeIds("key" + (contents.size() - 1)))
+        .as("replica nodes after the stall")
+        .contains(GATEWAY_NODE_ID);
+  }
+
+  @Test
+  @KnownBug(failureMessage = "hedges during stalls of the own network")
+  void hedgesNothingWhileOwnNetworkStallsBriefly() {
+    long periodNanos = Duration.ofMillis(300).toNanos();
+    long stallNanos = Duration.ofMillis(25).toNanos();
+    fixture.network.setDelay(
+        (from, _) -> {
+          long remainingNanos = stallNanos - fixture.scheduler.getNanoTime() % periodNanos;
+          return Duration.ofMillis(1)
+              .plusNanos(from == GATEWAY_NODE_ID ? Math.max(0, remainingNanos) : 0);
+        });
+
+    runUploads(3 * UPLOADS_PER_SECOND);
+
+    assertThat(fixture.meters.get("homeward.gateway.hedges").counter().count())
+        .as("hedges during stalls of the own network")
+        .isZero();
   }
 
   private long countUsedExtents() {

@@ -9,11 +9,13 @@ import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectStoreException;
+import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.shard.state.ShardQueries;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,17 +63,17 @@ class CutOffHomeSimulationTest {
   }
 
   /** No clock tells a restarted home for how long it has been cut off. */
-  @Test
-  void servesNoRequestAfterAPowerCutUntilItHasALease() {
-    cluster.dropRules.add(cluster.createIsolation("fra"));
-    cutPower("fra");
-    assertThatThrownBy(() -> assertEveryGatewayServes("fra"))
-        .hasCauseInstanceOf(ObjectStoreException.class);
+  @ParameterizedTest
+  @ValueSource(strings = {"sin", "usw", "fra"})
+  void servesNoRequestAfterAPowerCutUntilItHasALease(String region) {
+    cluster.dropRules.add(cluster.createIsolation(region));
+    cutPower(region);
+    assertEveryGatewayRefuses(region);
 
     cluster.dropRules.clear();
     cluster.timeline.runFor(Duration.ofSeconds(10));
 
-    assertEveryGatewayServes("fra");
+    assertEveryGatewayServes(region);
   }
 
   @Test
@@ -150,6 +152,24 @@ class CutOffHomeSimulationTest {
       cluster.timeline.await(client.listObjects());
     }
     cluster.violations.throwIfAny();
+  }
+
+  private void assertEveryGatewayRefuses(String region) {
+    String bucketName = cluster.getNewestSnapshot().listBucketNames(region).getFirst();
+    for (SimulatedNode node : listNodes(region)) {
+      CheckedClient client =
+          cluster.timeline.await(CheckedClient.connect(cluster, node.findProcess(), bucketName));
+      assertUnavailable(
+          client.putObject("clip", 1000, WriteCondition.getDefaultInstance(), Duration.ZERO));
+      assertUnavailable(client.readObject("clip", new ByteSelection.All()));
+      assertUnavailable(client.listObjects());
+    }
+    cluster.violations.throwIfAny();
+  }
+
+  private void assertUnavailable(CompletableFuture<?> request) {
+    assertThatThrownBy(() -> cluster.timeline.await(request))
+        .matches(failure -> CheckedClient.hasReason(failure, Reason.UNAVAILABLE));
   }
 
   private List<SimulatedNode> listNodes(String region) {

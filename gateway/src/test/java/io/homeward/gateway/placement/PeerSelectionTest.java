@@ -17,21 +17,22 @@ class PeerSelectionTest {
   private static final long FREE_BYTES = 1 << 29;
 
   @ParameterizedTest
-  @CsvSource({"16, 16", "48, 48", "48, 3", "300, 4", "300, 300"})
+  @CsvSource({"12, 12", "16, 16", "48, 48", "48, 3", "300, 4", "300, 300"})
   void givesEveryGatewayFourteenPeersAndEveryNodeSimilarLoad(int nodeCount, int domainCount) {
     List<NodeStatus> nodes = createNodes(nodeCount, id -> "d" + id * domainCount / nodeCount);
     Multiset<NodeStatus> uses = HashMultiset.create();
+    int expectedPeerCount = Math.min(14, nodeCount);
 
     for (NodeStatus gateway : nodes) {
       List<NodeStatus> peers = PeerSelection.selectPeers(nodes, nodes, nodes, gateway.getId());
 
-      assertThat(peers).hasSize(14).doesNotHaveDuplicates().contains(gateway);
+      assertThat(peers).hasSize(expectedPeerCount).doesNotHaveDuplicates().contains(gateway);
       assertThat(peers.stream().map(NodeStatus::getFailureDomain).distinct())
           .hasSize(Math.min(14, domainCount));
       uses.addAll(peers);
     }
 
-    assertThat(nodes).allSatisfy(node -> assertThat(uses.count(node)).isEqualTo(14));
+    assertThat(nodes).allSatisfy(node -> assertThat(uses.count(node)).isEqualTo(expectedPeerCount));
   }
 
   @Test
