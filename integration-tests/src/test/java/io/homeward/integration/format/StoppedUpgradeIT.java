@@ -19,7 +19,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class StoppedUpgradeIT {
   private static final String ARCHIVE_PATH =
       FixtureObjects.getReleaseArchivePath(FeatureVersion.V3);
-  private static final String ABSENT_NODE = "sin-7";
+  private static final String ABSENT_NODE = "usw-5";
 
   @RegisterExtension
   final TestCluster cluster =
