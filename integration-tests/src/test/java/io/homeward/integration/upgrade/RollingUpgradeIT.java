@@ -40,6 +40,9 @@ class RollingUpgradeIT {
   /** It has no standby, because a failover ends multipart uploads. */
   private static final String PLAIN_BUCKET = "plain";
 
+  private static final String MULTIPART_KEY = "multipart";
+  private static final byte[] MULTIPART_CONTENT = MULTIPART_KEY.repeat(50_000).getBytes(UTF_8);
+
   private Release oldRelease;
   @AutoClose private FeatureBuckets features;
 
@@ -77,7 +80,7 @@ class RollingUpgradeIT {
     features.configureBuckets();
     cluster.getClient("sin").createBucket(r -> r.bucket(PLAIN_BUCKET));
     writeAndReadAtEveryGateway("old");
-    Runnable completeUpload = startMultipartUpload("multipart");
+    Runnable completeUpload = startMultipartUpload();
     BenchTarget target =
         BenchTarget.readClusterFile(cluster.getDirectory().resolve(ClusterFile.NAME));
     WorkloadOptions options = WorkloadOptions.DEFAULTS.withRate(15);
@@ -142,6 +145,7 @@ class RollingUpgradeIT {
     features.waitForStandbys();
     cluster.waitForCleanFsck();
     writeAndReadAtEveryGateway("final");
+    assertMultipartObject(cluster.getClient("sin"));
   }
 
   private void assertOldReleaseIsRefused() {
@@ -234,24 +238,29 @@ class RollingUpgradeIT {
   }
 
   /** Uploads a part, and returns the step that completes the upload. */
-  private Runnable startMultipartUpload(String key) {
+  private Runnable startMultipartUpload() {
     S3Client client = cluster.getClient("usw");
     String bucket = PLAIN_BUCKET;
-    byte[] content = key.repeat(50_000).getBytes(UTF_8);
+    String key = MULTIPART_KEY;
     String uploadId = client.createMultipartUpload(r -> r.bucket(bucket).key(key)).uploadId();
     String etag =
         client
             .uploadPart(
                 r -> r.bucket(bucket).key(key).uploadId(uploadId).partNumber(1),
-                RequestBody.fromBytes(content))
+                RequestBody.fromBytes(MULTIPART_CONTENT))
             .eTag();
     CompletedPart part = CompletedPart.builder().partNumber(1).eTag(etag).build();
     return () -> {
       client.completeMultipartUpload(
           r -> r.bucket(bucket).key(key).uploadId(uploadId).multipartUpload(u -> u.parts(part)));
-      assertThat(client.getObjectAsBytes(r -> r.bucket(bucket).key(key)).asByteArray())
-          .isEqualTo(content);
+      assertMultipartObject(client);
     };
+  }
+
+  private static void assertMultipartObject(S3Client client) {
+    assertThat(
+            client.getObjectAsBytes(r -> r.bucket(PLAIN_BUCKET).key(MULTIPART_KEY)).asByteArray())
+        .isEqualTo(MULTIPART_CONTENT);
   }
 
   private CommandResult runOldRelease(String... arguments) {
