@@ -12,3 +12,6 @@ version with that hash, among the key's newest 32. The hash leaves the index wit
 **Cost.** 9 bytes per multipart version, and one more row read per completion. The repetition still gets `NoSuchUpload` once that version is destroyed, or if it was completed below feature version 5.
 
 **Tests.** `CompletionRecordSimulationTest.answersARepeatedCompletionAfterAPlannedFailover`, which was an expected failure, and `answersOnlyTheSameCompletionOfANoncurrentVersionAfterAMove`.
+
+**The simulation's check of events** then expected a second event for such a repetition, since it recognized one only within a shard. It now identifies a completion
+by its bucket, key, upload id and version. A second event would still count as invented.

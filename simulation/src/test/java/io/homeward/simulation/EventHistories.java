@@ -113,10 +113,14 @@ final class EventHistories {
     }
     Write write = command.getWrite();
     CommandResult result = shard.getResult(context);
-    // A repeated completion is another write with the same result.
+    // A repeated completion is another write with the same result, possibly in another home.
     List<?> writeId =
         write.hasCompleteUpload()
-            ? List.of(shardId, result.getCompletedObject().getVersion())
+            ? List.of(
+                KeyHistories.getOriginId(write.getBucketId()),
+                write.getCompleteUpload().getKey(),
+                write.getCompleteUpload().getCompletion().getUploadId(),
+                result.getCompletedObject().getVersion())
             : List.of(shardId, write.getSessionId(), write.getRequestSlot(), write.getSequence());
     if (!isSubscribed(write.getBucketId())
         || write.getPutObject().getAwaitedNumber() != 0
