@@ -87,45 +87,6 @@ class SlowNodeTest {
   }
 
   @Test
-  void movesTheShardOfASaturatedLeaderThreadToTheIdleNode() {
-    spreadLeaders();
-    List<Integer> leaders = listLeaders();
-    int slowNodeId = leaders.getFirst();
-
-    recordApplyDelays(Duration.ofMillis(20), nodeId -> nodeId == slowNodeId ? 100 : 3);
-    runFor(60);
-
-    assertThat(listLeaders()).doesNotContain(slowNodeId).doesNotHaveDuplicates();
-    assertThat(listLeaders()).endsWith(leaders.get(1), leaders.get(2), leaders.get(3));
-  }
-
-  @Test
-  void movesAShardThatSaturatesAnyThreadOnlyOnce() {
-    spreadLeaders();
-
-    recordApplyDelays(Duration.ofMillis(20), id -> id == listLeaders().getFirst() ? 100 : 3);
-    runFor(120);
-
-    assertThat(leaderHistory.stream().filter(leaders -> !leaders.contains(0))).hasSize(2);
-  }
-
-  @Test
-  void ignoresFewCostlyEntries() {
-    spreadLeaders();
-
-    recordApplyDelays(Duration.ofMillis(200), id -> id == listLeaders().getFirst() ? 100 : 3);
-
-    checkThatNoNodeIsSlowFor(30);
-  }
-
-  @Test
-  void ignoresTheSaturationOfGatheredLeaders() {
-    recordApplyDelays(Duration.ofMillis(20), _ -> 100);
-
-    checkThatNoNodeIsSlowFor(30);
-  }
-
-  @Test
   void replacesALeaderWithASlowLog() {
     recordSyncs(NODE_RESOURCE_INDEX_DISK, nodeId -> nodeId == 1 ? 100 : 2);
 
@@ -254,29 +215,6 @@ class SlowNodeTest {
       Duration duration = Duration.ofMillis(getSyncMillis.applyAsInt(nodeId));
       cluster.getNode(nodeId).getSlowness().addDisk(disk, List.of(timer));
       cluster.scheduler.scheduleRepeatedly(duration, () -> timer.record(duration));
-    }
-  }
-
-  private void spreadLeaders() {
-    cluster.scheduler.scheduleRepeatedly(
-        Duration.ofMillis(100), () -> cluster.getNode(1).getGroups().recordLeaderRequests(3000));
-    runFor(60);
-    assertThat(listLeaders()).doesNotHaveDuplicates();
-    leaderHistory.clear();
-  }
-
-  /** Each node applies one entry per {@code interval} while it leads a shard. */
-  private void recordApplyDelays(Duration interval, IntUnaryOperator getDelayMillis) {
-    for (int nodeId : NODE_IDS) {
-      Timer timer = new SimpleMeterRegistry().timer("apply");
-      cluster.getNode(nodeId).getSlowness().addLeaderThread(timer);
-      cluster.scheduler.scheduleRepeatedly(
-          interval,
-          () -> {
-            if (listLeaders().contains(nodeId)) {
-              timer.record(Duration.ofMillis(getDelayMillis.applyAsInt(nodeId)));
-            }
-          });
     }
   }
 

@@ -171,7 +171,6 @@ public final class NodeRuntime implements AutoCloseable {
       slowness.addDisk(
           NodeResource.NODE_RESOURCE_INDEX_DISK,
           List.of(WaitStage.LOG_SYNC.register(services.meters())));
-      slowness.addLeaderThread(WaitStage.APPLY.register(services.meters()));
     }
     if (services.storageDirectories().isPresent()) {
       slowness.addDisk(

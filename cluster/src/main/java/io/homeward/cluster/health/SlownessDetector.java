@@ -1,7 +1,6 @@
 package io.homeward.cluster.health;
 
 import io.homeward.cluster.view.ClusterView;
-import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.NodeResource;
@@ -39,9 +38,6 @@ public final class SlownessDetector {
   private static final int MIN_RATIO = 8;
 
   private static final int MIN_PEER_COUNT = 2;
-
-  /** In one window. The delay of fewer entries is that of costly commands, and no saturation. */
-  private static final int MIN_APPLIED_ENTRY_COUNT = 10;
 
   /** A resource counts as slow for this long after its last slow window. */
   private static final Duration RETENTION = Duration.ofSeconds(30);
@@ -97,21 +93,11 @@ public final class SlownessDetector {
    */
   public void addDisk(NodeResource disk, List<Timer> syncTimers) {
     var resource = new MonitoredResource(disk);
-    resource.syncMeans = syncTimers.stream().map(each -> new IntervalMean(each, 1)).toList();
+    resource.syncMeans = syncTimers.stream().map(IntervalMean::new).toList();
     resources.put(disk, resource);
   }
 
-  /**
-   * A leader's thread saturates on a machine that is only twice as slow as the others, which no
-   * other resource shows. Any thread may call.
-   */
-  public void addLeaderThread(Timer applyTimer) {
-    var resource = new MonitoredResource(NodeResource.NODE_RESOURCE_LEADER_THREAD);
-    resource.syncMeans = List.of(new IntervalMean(applyTimer, MIN_APPLIED_ENTRY_COUNT));
-    resources.put(resource.kind, resource);
-  }
-
-  /** Call it after {@link #addDisk} and {@link #addLeaderThread}. */
+  /** Call it after {@link #addDisk}. */
   public void registerGauges(MeterRegistry meters) {
     resources.forEach((kind, resource) -> registerGauge(meters, kind, () -> resource.isSlow));
     registerGauge(meters, NodeResource.NODE_RESOURCE_GATEWAY, gatewayWithdrawal::isWithdrawn);
@@ -148,8 +134,7 @@ public final class SlownessDetector {
 
   private static boolean affectsLeaders(NodeResource kind) {
     return kind == NodeResource.NODE_RESOURCE_PROCESS
-        || kind == NodeResource.NODE_RESOURCE_INDEX_DISK
-        || kind == NodeResource.NODE_RESOURCE_LEADER_THREAD;
+        || kind == NodeResource.NODE_RESOURCE_INDEX_DISK;
   }
 
   /** Returns whether a node with {@code nodeDelays} would slow down the groups that it leads. */
@@ -183,10 +168,6 @@ public final class SlownessDetector {
     long latenessNanos = windowLatenessNanos / windowTickCount;
     process.history.addWindow(latenessNanos, nowNanos);
     for (MonitoredResource resource : resources.values()) {
-      if (resource.kind == NodeResource.NODE_RESOURCE_LEADER_THREAD
-          && view.getSnapshot().featureVersion() < FeatureVersion.V5) {
-        continue;
-      }
       // A stall of the process also lengthens the syncs that it interrupts.
       resource.syncMeans.stream()
           .flatMapToLong(mean -> mean.pollNanos().stream())
@@ -231,7 +212,6 @@ public final class SlownessDetector {
     return switch (kind) {
       // Stalls of a fifth of the time.
       case NODE_RESOURCE_PROCESS -> TICK_INTERVAL.dividedBy(4);
-      case NODE_RESOURCE_LEADER_THREAD -> Duration.ofMillis(25);
       case NODE_RESOURCE_INDEX_DISK -> Duration.ofMillis(50);
       // Includes the queue of large appends, which the nodes receive unevenly.
       default -> Duration.ofMillis(200);
@@ -277,7 +257,6 @@ public final class SlownessDetector {
           switch (kind) {
             case NODE_RESOURCE_PROCESS -> "its process stalls, and runs a task late by";
             case NODE_RESOURCE_INDEX_DISK -> "a sync of its index log takes";
-            case NODE_RESOURCE_LEADER_THREAD -> "its leaders apply a committed entry after";
             default -> "a sync of its storage disks takes";
           };
       return "%s %d ms, against %d ms on its peers"
@@ -296,23 +275,22 @@ public final class SlownessDetector {
   /** The mean of a timer's samples between two polls. */
   private static final class IntervalMean {
     private final Timer timer;
-    private final int minSampleCount;
     private long polledCount;
     private double polledNanos;
 
-    IntervalMean(Timer timer, int minSampleCount) {
-      this.minSampleCount = minSampleCount;
+    IntervalMean(Timer timer) {
       this.timer = timer;
     }
 
     OptionalLong pollNanos() {
       long sampleCount = timer.count() - polledCount;
+      if (sampleCount == 0) {
+        return OptionalLong.empty();
+      }
       double nanos = timer.totalTime(TimeUnit.NANOSECONDS) - polledNanos;
       polledCount += sampleCount;
       polledNanos += nanos;
-      return sampleCount < minSampleCount
-          ? OptionalLong.empty()
-          : OptionalLong.of((long) (nanos / sampleCount));
+      return OptionalLong.of((long) (nanos / sampleCount));
     }
   }
 }
