@@ -32,7 +32,7 @@ Its host withheld cores in five of six runs, so one run at 30,000/s of 1 KB and 
 | **All followers are eager** while the majority takes 2 to 40 ms | With each process stopped at random for 13% of the time, replication's p50 of 3.0, 1.6, 1.4 became 1.2, 0.8, 1.0, and its p99 of 16, 14, 10 became 10, 7, 8 | +16 µs at 20,000/s, while it applies |
 | **A leader's rows are written by another thread,** 200 commits at a time | Apply's p50 went from 0.9 to 0.65 and to 1.05 in two pairs, and from 1.2 to 0.6 with random keys. Quiet: none at 10,000/s. | 1 to 4 µs less on the leader's thread, but no less in all |
 | CRC64 by eight bytes; the schema check caches a field's type | Not measured | Not measured; they took about 6 and 0.4 µs |
-| **A saturated leader thread counts as slow,** and its shard moves | Only tested in virtual time | |
+| A saturated leader thread counts as slow, and its shard moves | **Undone:** it [misfired after an election at the peak](peak-runs.md#faults-in-the-burst) | |
 | **One compaction at a time** per node, unless a store is far behind | At 45,000/s the index's p99 was 7.5 while all shards compacted, and 6.3 to 7.3 otherwise. Not compared with no limit. | |
 
 The log thread blocks on the disk, which had ruled out this design in [index-threads.md](index-threads.md). Heartbeats and probes therefore stay on their connection.
