@@ -57,3 +57,67 @@ Coding took the machines off their ceiling, and that moved the tail to the index
 - **All shards compact at once,** since keys are hashed evenly. In every run, RocksDB's compactions took 2.0 to 2.7 cores of each index node for about 8 s. The shards' threads then waited
   for a core as long as they ran, and an apply took 50 to 100 ms instead of 2. That tenth of the run is the p99. The difference between the first two columns is this episode's, not the journal's.
 - **A step saturates a leader.** New generator processes sent 46,000 uploads in their first second and 82,000 in the next. One leader's thread, which carries about 18,000 commits/s, fell behind for 3 s, and the gateways refused its keys.
+
+## Third series: `db283144` against 0.4.0
+
+The builds alternated on one set of machines, which lost a tenth of their cores. Both had the new generator, which now warms itself up. `db283144` adds
+one compaction at a time, the wait for a shard's backlog, and coding only from 32 MiB/s per node. With `even`, clients cannot leave a gateway.
+
+| At 60,000/s and 25 Gbps, in the order run | Refused, of 4.5 million; in the 15 s before | Typical; its limit | Slowest 1%; its limit | Means: nearby write; link; index | Cores |
+|---|---|---|---|---|---|
+| New, `pool` | **0; 0** | **+41;** +19 | **+139;** +250 | 21; +7; 10 | 96 |
+| 0.4.0, `pool` | 4.0%; 42,000 | +130; +40 | Refused; +876 | 104; +31; 71 | 101 |
+| New, `even` | 0.9%; 12,000 | +44; +20 | +3,617; +662 | 39; +13; 11 | 98 |
+| 0.4.0, `even` | 2.4%; 38,000 | +62; +33 | Refused; +895 | 62; +14; 14 | 103 |
+| 0.4.0, `pool` | 0.6%; 0 | +66; +38 | +986; +431 | 55; +13; 14 | 103 |
+| New, `pool` | **0; 0** | +45; +20 | +625; +205 | 25; +11; 21 | 98 |
+
+No answer was wrong. The last run's tail contains a [needless hand-over](#faults-in-the-burst), and the copy of a bundle to all machines overlapped its first phases.
+At 20,000/s a typical upload took +19 to +20 against +20 to +33, and at 60,000/s of 1 KB +20 to +22 against +24 to +41. The link carried 9.5 Gbps of payload or more in the `pool` bursts of the new build.
+The drain after the burst was not run in this series.
+
+### Where the time goes in the first of these runs
+
+| Phase | Took | Limit | Half; 90%; last machine | Until the 90% | Why the last were last |
+|---|---|---|---|---|---|
+| One upload in the burst | Typical +41; slowest 1% +139 | +19; +250 | p99 of the nearby write: 59; 135; 222 ms | Node 19% (6% in the kernel), other processes 21%, stolen 9%, idle 51%. Disks 43% busy at 187 MB/s; 1.3 Gbps in and 1.0 out. Waiting: the nearby write 21 ms, with an echo of 5 and a sync of 1; the link +7; the index 10, with an echo of 3. | The last lost 4.9 cores to its host. It had withdrawn, and took 33 uploads/s instead of 1,250. |
+
+### Faults in the burst
+
+One gateway ran at half its speed. After 15 s a nearby node was killed, and 18 s later an index leader.
+
+With `db283144`, only the killed node's 345 open requests failed until the leader died. **Then 8.1% of the run's uploads were refused,** until its end. The election's winner led two shards,
+and gave one to the idle node. The election's backlog then marked it as slow, by the new rule for a saturated leader thread, so it gave its other shard to the same node.
+That node saturated, and kept both, since a slowness that follows the leadership is taken for the load's. In two runs without a fault, the rule also fired against peers with a delay of 0.
+It had only been tested in virtual time, and is **undone**; it is commit 63801252.
+
+Without it, the same run refused **1.8%,** and 3 more uploads got another 503. The election itself refused nothing: its winner carried both shards, and commits were back at +20 within 3 s.
+The refusals began after the balancer, 4 s later, moved one shard to the idle node. That node had never led, so its code was probably cold, and it fell behind again and again until the run's end.
+**So the target of no failure is missed, by a transfer that was not needed yet.** The next attempt should leave the shards where they are while their leader keeps up, or warm the successor.
+The same kind of transfer lies in the runs at 30,000/s below. Release 0.4.0 was not run with these faults on these machines.
+
+## One quiet machine
+
+`upload-cost.sh` on tmpfs, with the new tools for both builds, alternating. Each load had 10 s of warm-up and 10 s of measurement, in this order, after 20 s of small uploads. None failed.
+
+| Load | 0.4.0: p50; p99; CPU in ms | `db283144` | Target |
+|---|---|---|---|
+| 20 KB, 3,000/s | +8; +19, +16, +17; 2.40, 2.36, 2.24 | +5; **+11.6, +12.3, +13.4;** 2.32, 2.33, 2.25 | +12 |
+| 20 KB, 10,000/s | +9 to +11; +62, +66, +75; 1.54, 1.40, 1.48 | +7 to +8; +67, +66, +58; 1.26, 1.29, 1.35 | +13; 0.9 |
+| 1 KB, 30,000/s | +12 to +15; +84, +99, +83; 0.62 to 0.65 | +10 to +13; **+257, +309, +253;** 0.64 to 0.67 | +50 |
+| 750 KB, 250/s | +11 to +14; +28, +18, +24; 28.7, 22.5, 23.3 | +10; +22, +23, +20; 22.0, 21.0, 21.8 | 12 ms |
+
+At 10,000/s the generator was late in every run, by 12 ms at the p99 with the new build and 14 to 23 with the old one, and mostly also at 30,000/s.
+At 10,000/s the new build's queue, replication and apply each stayed within 5 ms at the p99, while the whole commit exceeded +20; what else it waits for is not known. [A warmer run](leader-thread.md) had +17.
+
+**At 30,000/s the p99 got worse.** Every measurement of both builds contains one change of leader, since ten seconds of warm-up do not finish the spreading of the leaders. For the new build the counters show a planned
+transfer and no election. Why it costs three times as much there was not found. The undone rule was still in that build. A run whose leaders had settled had +21.
+
+## What stands in the way
+
+| Obstacle | Measurement | What could remove it |
+|---|---|---|
+| **A coded batch waits, and then for the slowest of six nodes.** The typical upload is at 2.1 to 2.3 times its limit. | The nearby write takes 21 to 25 ms, against an echo and a sync of 6 to 7. [No variant](nearby-traffic.md) took more than 1.5 ms from it. | A code that needs only the fastest of more nodes, which is a new format |
+| **Clients that cannot move** | With `even`, one machine made 99% of the measured refusals. It lost 4.7 cores, and its network carried 0.57 Gbps, against 0.52 of its clients' bytes alone. | Nothing in the gateway |
+| **A leader has no reserve.** | Its thread ends near 18,000 commits/s, and the peak brings 15,000. A backlog then drains at a fifth of the rate at which it arose. | More shards, or [reading keys in batches](leader-thread.md) |
+| **CPU is flat,** at 96 to 98 cores against the target of 70. | The nearby loops take 45, and [no part of them](data-path-cpu.md) is large. | Fewer and busier gateways |

@@ -101,13 +101,20 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
         registerCounter("homeward.consensus.commands", "Commands proposed to the replica");
     sampledCommandCount = commandCounter.count();
     electionCounter =
-        registerCounter("homeward.consensus.elections.won", "Times that the replica became the leader, also by a transfer");
+        registerCounter(
+            "homeward.consensus.elections.won",
+            "Times that the replica became the leader, also by a transfer");
     transferCounter =
-        registerCounter("homeward.consensus.leadership.transfers", "Times that the replica began to hand over its leadership");
+        registerCounter(
+            "homeward.consensus.leadership.transfers",
+            "Times that the replica began to hand over its leadership");
   }
 
   private Counter registerCounter(String name, String description) {
-    return Counter.builder(name).description(description).tag("group", "" + options.groupId()).register(host.meters());
+    return Counter.builder(name)
+        .description(description)
+        .tag("group", "" + options.groupId())
+        .register(host.meters());
   }
 
   private ReplicaLifecycle<C, R> getLifecycle() {
@@ -332,7 +339,8 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
                 .findFirst()
                 .map(
                     voter ->
-                        Futures.completeOn(scheduler, leader.getNode().transferLeadership(voter)).thenRun(transferCounter::increment))
+                        Futures.completeOn(scheduler, leader.getNode().transferLeadership(voter))
+                            .thenRun(transferCounter::increment))
                 .orElseGet(
                     () ->
                         failedFuture(
