@@ -155,7 +155,7 @@ record StandbyAdmin(OperationsContext context) {
                   bucket.getHomeRegion(),
                   bucket.getName(),
                   completeMillis == 0
-                      ? "Its seeding was unfinished, so objects may be missing or outdated."
+                      ? "It was frozen or not fully seeded, so objects may be missing or outdated."
                       : "It has every write acknowledged before %s."
                           .formatted(Instant.ofEpochMilli(completeMillis)),
                   former.getHomeRegion()));

@@ -270,6 +270,29 @@ class FailoverHistorySimulationTest {
   }
 
   @Test
+  void keepsTheRecordOfAForcedFailoverBackToAFrozenFormerPrimary() {
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    operator.forceFailover();
+    healAndWait();
+    cluster.invariants.recordRegionLoss("fra");
+    cluster.listNodes("fra").forEach(SimulatedNode::destroy);
+    cluster.timeline.runFor(Duration.ofSeconds(20));
+    await(
+        operator
+            .getProcess("usw")
+            .member()
+            .getTopology()
+            .setRegionState("fra", RegionState.REGION_STATE_LOST));
+
+    operator.forceFailover();
+    cluster.timeline.runFor(Duration.ofSeconds(10));
+
+    await(operator.readObject("usw", "key"));
+    assertThat(operator.getPrimary().getSettings().getStandby())
+        .matches(former -> former.getHomeRegion().equals("fra") && former.hasAbandonment());
+  }
+
+  @Test
   void refusesAMapFromBeforeAFailback() {
     Bucket outdated = operator.getPrimary();
     var reference =

@@ -63,7 +63,16 @@ record CopyRoles(
         current.isPartlyRolledBack()
             ? current
             : copies.stream().max(BucketCopy.BY_COMPLETENESS).orElse(current);
-    return Optional.of(selectStandby(bucket, copies, best));
+    CopyRoles roles = selectStandby(bucket, copies, best);
+    // A former primary in a lost home stays, as the record of what the forced failover has lost.
+    StandbyBucket former = bucket.getSettings().getStandby();
+    if (roles.standby() == null && best.id() == current.id() && former.hasAbandonment()) {
+      BucketCopy formerCopy = others.getFirst();
+      if (formerCopy.shards().isEmpty()) {
+        return Optional.of(new CopyRoles(bucket, best, formerCopy, /* isFrozen= */ false));
+      }
+    }
+    return Optional.of(roles);
   }
 
   private static CopyRoles selectStandby(Bucket bucket, List<BucketCopy> copies, BucketCopy best) {
