@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
 import io.homeward.objectapi.VersionNames;
 import io.homeward.operations.api.AdminMessages.LostKey;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
@@ -323,9 +324,12 @@ public final class LostKeyFinder {
     checkArgument(cursorParts.length == 2 && scanIndex >= 0, "cursor=%s is invalid", cursor);
     ByteString shardCursor = ByteString.fromHex(cursorParts[1]);
     var findings = new Findings(new ArrayList<>(), new ArrayList<>());
-    long endNanos = System.nanoTime() + MAX_PAGE_DURATION.toNanos();
+    Scheduler clock = context.rpc().getScheduler();
+    long endNanos = clock.getNanoTime() + MAX_PAGE_DURATION.toNanos();
     for (int stepCount = 0;
-        stepCount < STEPS_PER_PAGE && scanIndex < scans.size() && System.nanoTime() - endNanos < 0;
+        stepCount < STEPS_PER_PAGE
+            && scanIndex < scans.size()
+            && clock.getNanoTime() - endNanos < 0;
         stepCount++) {
       Scan scan = scans.get(scanIndex);
       ByteString startCursor = shardCursor;

@@ -116,6 +116,11 @@ public final class OperationsNode {
     return new AdminServer(router, loops, address, tls);
   }
 
+  /** Returns what the admin port serves. */
+  public AdminRouter getRouter() {
+    return router;
+  }
+
   private void registerRpcMethods(
       RpcServer rpcServer, LocalState localState, LossDetector lossDetector) {
     rpcServer.register(

@@ -211,7 +211,7 @@ record CheckedClient(
             });
   }
 
-  private <T> CompletableFuture<T> sendBody(
+  <T> CompletableFuture<T> sendBody(
       UploadSink<T> sink, byte[] content, int offset, Duration stall) {
     if (offset == content.length) {
       var md5 = ByteString.copyFrom(Arrays.copyOf(content, 16));

@@ -30,7 +30,7 @@ final class ExpiryWorkload {
   }
 
   /** Publishes the nodes' own settings, with a short day. */
-  void shortenDay() {
+  static void shortenDay(SimulatedCluster cluster) {
     ExtentSettings extents = SimulatedNode.EXTENT_SETTINGS;
     cluster
         .listProcesses()

@@ -46,7 +46,9 @@ final class FaultInjector {
     /** Direct links fail between three homes that take detours, and so do the forwarders. */
     DETOURS,
     /** Only late batches for those standbys, whose sources change their leaders. */
-    LATE_BATCHES
+    LATE_BATCHES,
+    /** The faults of {@link #STANDBY} that damage no disk, since the operator's steps do that. */
+    OPERATOR
   }
 
   /** Every fault ends within this time. */
@@ -107,6 +109,25 @@ final class FaultInjector {
                           this::delayStandbyRequests,
                           this::electLeader))
                   .toList();
+          case OPERATOR ->
+              List.of(
+                  this::restartNode,
+                  this::restartNode,
+                  this::failWrites,
+                  this::fillDisk,
+                  this::cutPowerOfRegion,
+                  this::partitionRegions,
+                  this::delayNode,
+                  this::delayRelocation,
+                  this::delayStandbyRequests,
+                  this::dropRenewals,
+                  this::removeQuorum,
+                  this::injectNetworkFault,
+                  this::injectNetworkFault,
+                  this::injectNetworkFault,
+                  this::injectNetworkFault,
+                  this::injectNetworkFault,
+                  this::injectNetworkFault);
           case LOST_REGION ->
               Stream.concat(
                       listAllFaults().stream(),
@@ -474,7 +495,7 @@ final class FaultInjector {
     return duration;
   }
 
-  private void record(String description) {
+  void record(String description) {
     log.add("%.3f s: %s".formatted(cluster.timeline.getNanoTime() / 1e9, description));
   }
 

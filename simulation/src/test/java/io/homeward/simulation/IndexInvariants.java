@@ -48,6 +48,9 @@ final class IndexInvariants {
    */
   boolean isBucketMoving;
 
+  /** False where a {@link BucketModel} checks the clients' writes instead. */
+  boolean recordsKeyHistories = true;
+
   private final Violations violations;
   private final KeyHistories histories;
   private final BiPredicate<ExtentLocation, Replica> isReplicaWritten;
@@ -121,8 +124,10 @@ final class IndexInvariants {
       } else if (bucketId != 0 && bucketId == versions.bucketId) {
         shard.applyCommand(context, command);
         versions.recordWrite(shardId, shard, command.getWrite());
-      } else {
+      } else if (recordsKeyHistories) {
         applyWrite(shard, context, command);
+      } else {
+        shard.applyCommand(context, command);
       }
       events.recordCommand(shardId, shard, context, command);
       long countedId =

@@ -2,222 +2,260 @@ package io.homeward.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.homeward.cluster.testing.TestMaps;
-import io.homeward.cluster.view.FeatureVersion;
-import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
-import io.homeward.storage.StorageMethods;
+import io.homeward.operations.api.AdminMessages.FsckRequest;
+import io.homeward.operations.api.AdminMethods;
+import io.homeward.protocol.cluster.Bucket;
+import io.homeward.relocation.FsckReport;
+import io.homeward.simulation.SimulatedCli.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Runs random commands of an operator on one bucket, between uploads and deletes, while rows or
- * bytes lag. A command may be refused, but none may lose an object: a forced failover is followed
- * by a recovery, and a restore must return every object of its backup.
+ * Runs random commands of an operator on three buckets, beside writes, faults and backlogs. A
+ * command without consent must lose nothing, one with consent only what it has named, and {@code
+ * lost-keys} must list whatever is unreadable.
  */
-final class OperatorSequence extends RestoreScenario {
-  private static final int STEP_COUNT = 14;
-  private static final List<String> HOMES = List.of("sin", "fra");
+final class OperatorSequence {
+  private static final int STEP_COUNT = 12;
 
   private enum Step {
     ADD_STANDBY,
     REMOVE_STANDBY,
+    RESYNC,
     FAILOVER,
     MOVE,
     FORCED_FAILOVER,
-    RESYNC,
-    POWER_CUT,
+    RECOVER,
+    DISCARD_LOST_WRITES,
+    GIVE_UP_STANDBY,
+    CHANGE_RULES,
+    DELETE_LOST_KEYS,
     BACKUP,
-    RESTORE
+    RESTORE,
+    DECOMMISSION_NODE,
+    LOSE_NODES,
+    REMOVE_REGION,
+    LOSE_NEARBY_REGION,
+    LOSE_HOME
   }
 
   private final long seed;
-  private final List<String> log = new ArrayList<>();
-  private final Set<String> liveKeys = new TreeSet<>(KEYS);
-  private final Set<String> deletedKeys = new TreeSet<>();
+  private final OperatedCluster system;
+  private final SimulatedCluster cluster;
+  private final StandbySteps standbys;
+  private final TopologySteps topology;
+  private final List<Step> steps = new ArrayList<>();
 
-  /** The keys that the backup has, and that no client has deleted since. */
-  private @Nullable Set<String> backupKeys;
+  /** Consecutive steps mostly share these, so that each meets what the last has left. */
+  private BucketModel bucket;
+
+  private String uploadRegion = "syd";
 
   OperatorSequence(long seed) {
-    super(
-        new SimulatedCluster(
-            seed,
-            RemovedFence.NONE,
-            /* hasMixedDeadlines= */ false,
-            FeatureVersion.LATEST,
-            SimulatedCluster.Layout.THREE_HOMES));
     this.seed = seed;
+    system = new OperatedCluster(seed);
+    cluster = system.cluster;
+    standbys = new StandbySteps(system);
+    topology = new TopologySteps(system, standbys);
   }
 
-  /** Returns the steps, or throws an error that names them. */
-  List<String> run() {
+  /** Returns a summary that depends on every step, or throws an error that names the seed. */
+  String run() {
     try {
-      putObjects();
-      for (int index = 0; index < STEP_COUNT; index++) {
-        runStep(cluster.choose(listPossibleSteps()));
-        cluster.dropRules.clear();
-        // The next command may meet the background work of this one.
-        if (cluster.random.nextBoolean()) {
-          checkObjects();
-        }
+      setUpBuckets();
+      while (steps.size() < STEP_COUNT && !system.buckets.isEmpty()) {
+        runRandomStep();
       }
-      checkObjects();
-      if (Standbys.hasStandby(operator.getPrimary())) {
-        operator.waitForEqualCopy();
-      }
-      return log;
+      checkBothCopies();
     } catch (AssertionError | RuntimeException e) {
-      throw new AssertionError("seed=%d, after %s: %s".formatted(seed, log, e.getMessage()), e);
+      throw new AssertionError(
+          "%s%nat %.3f s of seed=%d, after:%n%s"
+              .formatted(
+                  e.getMessage(),
+                  system.getNanoTime() / 1e9,
+                  seed,
+                  String.join("\n", system.faults.getLog())),
+          e);
+    }
+    return "seed=%d steps=%s virtualSeconds=%d nextRandom=%x"
+        .formatted(
+            seed,
+            steps,
+            Duration.ofNanos(system.getNanoTime()).toSeconds(),
+            cluster.random.nextInt());
+  }
+
+  private void setUpBuckets() {
+    cluster.waitUntil("a spread map", cluster::isMapSpread);
+    ExpiryWorkload.shortenDay(cluster);
+    for (Bucket initial : cluster.initialMap.getBucketsList()) {
+      bucket = new BucketModel(initial.getName(), cluster.random.nextBoolean());
+      system.buckets.add(bucket);
+      if (bucket.isVersioned) {
+        system.workload.enableVersioning(bucket);
+      }
+      if (cluster.random.nextBoolean()) {
+        system.workload.setRules(bucket, /* hasRules= */ true);
+      }
+      system.writeObjects(bucket, initial.getHomeRegion());
+      if (cluster.random.nextInt(5) > 0) {
+        standbys.addStandby(bucket);
+      }
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+  }
+
+  private void runRandomStep() {
+    if (!system.buckets.contains(bucket) || cluster.random.nextInt(3) == 0) {
+      bucket = cluster.choose(system.buckets);
+    }
+    List<String> regions = system.getSnapshot().getRegionNames();
+    if (!regions.contains(uploadRegion) || cluster.random.nextInt(4) == 0) {
+      uploadRegion = cluster.choose(regions);
+    }
+    Step step = cluster.choose(listPossibleSteps());
+    steps.add(step);
+    system.faults.record(
+        "%s, with bucket=%s in %s and uploads in %s"
+            .formatted(step, bucket.name, system.getPrimary(bucket).getHomeRegion(), uploadRegion));
+    startBacklog();
+    system.writeObjects(bucket, uploadRegion);
+    runStep(step);
+    // Otherwise the next command meets the faults, backlogs and background work of this one.
+    if (cluster.random.nextBoolean()) {
+      system.checkBuckets();
     }
   }
 
+  /** A step is as likely as it is frequent in the result. */
   private List<Step> listPossibleSteps() {
-    List<Step> steps =
-        new ArrayList<>(List.of(Step.POWER_CUT, backupKeys == null ? Step.BACKUP : Step.RESTORE));
-    steps.addAll(
-        Standbys.hasStandby(operator.getPrimary())
-            ? List.of(
-                Step.REMOVE_STANDBY,
-                Step.FAILOVER,
-                Step.FAILOVER,
-                Step.MOVE,
-                Step.FORCED_FAILOVER,
-                Step.RESYNC)
-            : List.of(Step.ADD_STANDBY, Step.ADD_STANDBY, Step.ADD_STANDBY));
-    return steps;
+    List<Step> possible = new ArrayList<>(List.of(Step.CHANGE_RULES));
+    String standbyRegion = standbys.getStandby(bucket).getHomeRegion();
+    if (standbyRegion.isEmpty()) {
+      possible.addAll(Collections.nCopies(8, Step.ADD_STANDBY));
+      possible.addAll(Collections.nCopies(2, Step.MOVE));
+    } else if (system.getSnapshot().isRegionLost(standbyRegion)) {
+      possible.addAll(Collections.nCopies(3, Step.GIVE_UP_STANDBY));
+      possible.addAll(List.of(Step.REMOVE_STANDBY, Step.FAILOVER));
+    } else if (standbys.getStandby(bucket).hasAbandonment()) {
+      possible.addAll(Collections.nCopies(8, Step.RECOVER));
+      possible.addAll(Collections.nCopies(2, Step.DISCARD_LOST_WRITES));
+      possible.addAll(List.of(Step.REMOVE_STANDBY, Step.RESYNC, Step.FAILOVER, Step.MOVE));
+    } else {
+      possible.addAll(Collections.nCopies(5, Step.FAILOVER));
+      possible.addAll(Collections.nCopies(5, Step.FORCED_FAILOVER));
+      possible.addAll(Collections.nCopies(3, Step.MOVE));
+      possible.addAll(List.of(Step.REMOVE_STANDBY, Step.RESYNC));
+    }
+    if (standbys.mayHaveDamagedCopies) {
+      possible.add(Step.DELETE_LOST_KEYS);
+    }
+    if (!topology.listRegionsWithSpareNode().isEmpty()) {
+      possible.addAll(List.of(Step.DECOMMISSION_NODE, Step.LOSE_NODES));
+    }
+    // Without another region, a restore would return the map to the backup's too.
+    if (!system.listNearbyRegions().isEmpty()) {
+      possible.addAll(Collections.nCopies(3, topology.hasBackup() ? Step.RESTORE : Step.BACKUP));
+      possible.addAll(List.of(Step.REMOVE_REGION, Step.LOSE_NEARBY_REGION));
+    }
+    if (system.getSnapshot().getHomeRegionNames().size() > 2) {
+      possible.add(Step.LOSE_HOME);
+    }
+    return possible;
   }
 
-  private void runStep(Step step) {
-    String home = operator.getPrimary().getHomeRegion();
-    String other = HOMES.get(1 - HOMES.indexOf(home));
-    log.add(step + " at " + home);
-    if (step == Step.FORCED_FAILOVER) {
-      cluster.timeline.runFor(Duration.ofSeconds(10));
-    }
-    if (step != Step.BACKUP) {
-      startLag(home);
-    }
-    changeObjects(home);
-    var standbys = operator.getProcess(home).standbys();
-    switch (step) {
-      case ADD_STANDBY -> runCommand(standbys.addStandby(TestMaps.BUCKET_NAME, other));
-      case REMOVE_STANDBY ->
-          runCommand(standbys.removeStandby(TestMaps.BUCKET_NAME, /* acceptsLoss= */ false));
-      case FAILOVER -> runCommand(operator.failOver(other));
-      case MOVE -> runCommand(operator.moveBucket(other));
-      case FORCED_FAILOVER -> forceFailover(home);
-      case RESYNC ->
-          runCommand(standbys.resyncStandby(TestMaps.BUCKET_NAME, /* acceptsLoss= */ false));
-      case POWER_CUT -> operator.cutPower(cluster.choose(HOMES));
-      case BACKUP -> {
-        takeBackup();
-        backupKeys = new TreeSet<>(liveKeys);
-      }
-      case RESTORE -> restoreHomes();
-    }
-  }
-
-  private void startLag(String home) {
-    switch (cluster.random.nextInt(4)) {
-      case 0 -> {
-        log.add("rows lag");
-        dropBatches(home);
-      }
-      case 1 -> {
-        log.add("bytes lag");
-        cluster.dropRules.add(
-            message ->
-                message.isRequest()
-                    && message.methodName().equals(StorageMethods.READ.name())
-                    && !cluster
-                        .getRegion(message.sourceNodeId())
-                        .equals(cluster.getRegion(message.targetNodeId())));
-      }
+  private void startBacklog() {
+    String home = system.getPrimary(bucket).getHomeRegion();
+    List<String> regions = system.getSnapshot().getRegionNames();
+    switch (cluster.random.nextInt(8)) {
+      case 0 -> system.holdRows(home);
+      case 1 -> regions.forEach(region -> system.holdBytes(region, regions));
+      case 2 -> system.holdBytes(uploadRegion, regions);
+      case 3 -> system.holdBytes(uploadRegion, List.of(home));
       default -> {}
     }
   }
 
-  private void changeObjects(String home) {
-    String newKey = "step" + log.size();
-    String region = cluster.choose(List.of(home, "usw"));
-    repeatUntilSuccess("the upload", () -> operator.putObject(region, newKey));
-    liveKeys.add(newKey);
-    if (cluster.random.nextBoolean()) {
-      String key = cluster.choose(List.copyOf(liveKeys));
-      repeatUntilSuccess("the delete", () -> operator.connect(region).deleteObject(key));
-      liveKeys.remove(key);
-      deletedKeys.add(key);
-      if (backupKeys != null) {
-        backupKeys.remove(key);
+  private void runStep(Step step) {
+    switch (step) {
+      case ADD_STANDBY -> runWithFaults(() -> standbys.addStandby(bucket));
+      case REMOVE_STANDBY -> runWithFaults(() -> standbys.removeStandby(bucket));
+      case RESYNC -> runWithFaults(() -> standbys.resyncStandby(bucket));
+      case FAILOVER -> runWithFaults(() -> standbys.failOver(bucket, standbys.chooseTimeout()));
+      case MOVE -> runWithFaults(() -> standbys.moveBucket(bucket));
+      case FORCED_FAILOVER -> standbys.forceFailoverOfIsolatedHome(bucket);
+      case RECOVER -> standbys.reconcileFormerPrimary(bucket, /* recovers= */ true);
+      case DISCARD_LOST_WRITES -> standbys.reconcileFormerPrimary(bucket, /* recovers= */ false);
+      case GIVE_UP_STANDBY -> standbys.removeLostStandby(bucket);
+      case CHANGE_RULES -> {
+        system.awaitQuiescence();
+        system.workload.setRules(bucket, !system.getPrimary(bucket).getSettings().hasLifecycle());
+      }
+      case DELETE_LOST_KEYS -> {
+        system.checkBuckets();
+        standbys.deleteLostKeys(bucket);
+      }
+      case BACKUP -> topology.takeBackup();
+      case RESTORE -> topology.restoreBackup();
+      case DECOMMISSION_NODE -> runWithFaults(topology::decommissionNode);
+      case LOSE_NODES -> topology.loseNodes(chooseRegion(topology.listRegionsWithSpareNode()));
+      case REMOVE_REGION ->
+          runWithFaults(() -> topology.removeRegion(chooseRegion(system.listNearbyRegions())));
+      case LOSE_NEARBY_REGION ->
+          topology.loseNearbyRegion(chooseRegion(system.listNearbyRegions()));
+      case LOSE_HOME ->
+          topology.loseHome(
+              cluster.random.nextBoolean()
+                  ? system.getPrimary(bucket).getHomeRegion()
+                  : cluster.choose(system.getSnapshot().getHomeRegionNames()));
+    }
+  }
+
+  private void runWithFaults(Runnable command) {
+    system.disturbCommand(bucket, system.faults::injectFault);
+    command.run();
+  }
+
+  private String chooseRegion(List<String> candidates) {
+    return candidates.contains(uploadRegion) ? uploadRegion : cluster.choose(candidates);
+  }
+
+  /**
+   * The manual's remedies must lead to a clean {@code fsck}, and to standbys that can take over.
+   */
+  private void checkBothCopies() {
+    system.checkBuckets();
+    for (BucketModel each : system.buckets) {
+      if (system.getSnapshot().isRegionLost(standbys.getStandby(each).getHomeRegion())) {
+        standbys.removeLostStandby(each);
+      }
+      standbys.reconcileFormerPrimary(each, /* recovers= */ true);
+    }
+    system.checkBuckets();
+    system.buckets.forEach(standbys::deleteLostKeys);
+    for (BucketModel each : system.buckets) {
+      // The former copy of a bucket that has moved may disappear at any time.
+      if (Standbys.hasStandby(system.getPrimary(each))
+          && !standbys.getStandby(each).getIsLeaving()) {
+        assertThat(standbys.failOver(each, SimulatedCli.LONG_TIMEOUT))
+            .as("the last failover of bucket=%s", each.name)
+            .isEqualTo(Outcome.DONE);
       }
     }
-  }
-
-  private void forceFailover(String home) {
-    cluster.dropRules.add(cluster.createIsolation(home));
-    // A move may have ended meanwhile.
-    if (Standbys.hasStandby(operator.getPrimary())
-        && runCommand(operator.requestForcedFailover())) {
-      cluster.timeline.runFor(Duration.ofMinutes(1));
-      // A recovery repeats no lost delete.
-      deletedKeys.clear();
+    system.checkBuckets();
+    long endNanos = system.getNanoTime() + SimulatedCli.LONG_TIMEOUT.toNanos();
+    for (FsckReport report = checkDisks(); !report.isClean(); report = checkDisks()) {
+      assertThat(system.getNanoTime()).as("fsck reports %s", report).isLessThan(endNanos);
+      cluster.runFor(Duration.ofSeconds(20));
     }
-    cluster.dropRules.clear();
-    cluster.timeline.runFor(Duration.ofSeconds(20));
-    recoverIfFrozen();
   }
 
-  private void restoreHomes() {
-    cluster.dropRules.clear();
-    restoreBackup("sin", "fra");
-    liveKeys.retainAll(backupKeys);
-    deletedKeys.clear();
-    backupKeys = null;
-    recoverIfFrozen();
-    operator.adoptVersionsOfPrimary();
-  }
-
-  private void recoverIfFrozen() {
-    if (!Standbys.hasStandby(operator.getPrimary())
-        || await(operator.inspectStandby()).getState() != StandbyState.FROZEN) {
-      return;
-    }
-    var process = operator.getProcess(operator.getPrimary().getHomeRegion());
-    if (operator.getPrimary().getSettings().getStandby().hasAbandonment()) {
-      log.add("recovery " + await(operator.readLostWrites(process, /* recovers= */ true)));
-    }
-    repeatUntilSuccess(
-        "the resync",
-        () -> process.standbys().resyncStandby(TestMaps.BUCKET_NAME, /* acceptsLoss= */ true));
-  }
-
-  private void checkObjects() {
-    cluster.timeline.runFor(Duration.ofSeconds(30));
-    assertThat(cluster.invariants.listVersions(operator.getPrimary().getId()))
-        .map(version -> version.key().getKey())
-        .containsAll(liveKeys)
-        .noneMatch(deletedKeys::contains);
-    liveKeys.forEach(key -> await(operator.readObject("usw", key)));
-  }
-
-  private void repeatUntilSuccess(String description, Supplier<CompletableFuture<?>> request) {
-    cluster.waitUntil(
-        description, () -> await(request.get().handle((_, failure) -> failure == null)));
-  }
-
-  /** Returns false after a refusal. */
-  private boolean runCommand(CompletableFuture<?> command) {
-    boolean isAccepted = await(command.handle((_, failure) -> failure == null));
-    if (!isAccepted) {
-      log.add("refused");
-    }
-    return isAccepted;
+  private FsckReport checkDisks() {
+    return system.cli.runQuery(
+        AdminMethods.CHECK_CONSISTENCY,
+        new FsckRequest(/* verifyBlocks= */ true, /* skipStandbys= */ false));
   }
 }

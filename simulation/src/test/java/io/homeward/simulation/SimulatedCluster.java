@@ -16,6 +16,7 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
+import io.homeward.protocol.cluster.Region;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.consensus.RaftRequest;
 import io.homeward.protocol.gateway.RelayAppendRequest;
@@ -55,7 +56,9 @@ final class SimulatedCluster {
     /** sin, usw and fra are homes with one bucket each, and share the map's voters. */
     THREE_HOMES,
     /** The same regions, whose nodes take detours around cut links. */
-    THREE_HOMES_WITH_DETOURS
+    THREE_HOMES_WITH_DETOURS,
+    /** The three homes, and syd and nyc without an index. The nodes serve the admin API. */
+    FIVE_REGIONS
   }
 
   static final String HOME_REGION = "sin";
@@ -91,6 +94,11 @@ final class SimulatedCluster {
   final SimulatedNetwork network;
   final ClusterMap initialMap;
   final boolean hasDetours;
+  final boolean hasAdminApi;
+
+  /** How far the clock of a process may be off, either way. */
+  final Duration maxClockOffset;
+
   private final Set<List<String>> downLinks = new HashSet<>();
 
   /** Null while the links' bandwidth has no limit. */
@@ -150,6 +158,16 @@ final class SimulatedCluster {
     network.setExtraDelay(this::getExtraDelay);
     network.setDropFilter(this::inspectMessage);
     hasDetours = layout == Layout.THREE_HOMES_WITH_DETOURS;
+    hasAdminApi = layout == Layout.FIVE_REGIONS;
+    // The time that a forced failover prints says little unless the clocks agree.
+    maxClockOffset = hasAdminApi && seed % 4 != 0 ? Duration.ofMillis(100) : Duration.ofMinutes(3);
+    if (hasAdminApi) {
+      clusterSettings =
+          new ClusterSettings(
+              clusterSettings.voterReplacementDelay(),
+              /* homeLease= */ Duration.ofSeconds(90),
+              /* requiresHomeLease= */ true);
+    }
     network.setCutHops(
         (source, target) ->
             !downLinks.isEmpty()
@@ -164,12 +182,25 @@ final class SimulatedCluster {
                 HOME_REGION,
                 NEARBY_REGION,
                 THIRD_REGION);
+    if (layout == Layout.FIVE_REGIONS) {
+      map = addNearbyRegion(addNearbyRegion(map, "syd", 5), "nyc", 3);
+    }
     initialMap = FeatureVersion.setVersion(map.toBuilder(), featureVersion).build();
     newestSnapshot = new ClusterSnapshot(initialMap);
     gatewaySettings = GatewaySettings.DEFAULTS.withNearbyCoding(random.nextBoolean());
     initialMap.getNodesList().forEach(node -> nodes.add(new SimulatedNode(node, this)));
     nodes.forEach(node -> node.start(SimulatedNode.DiskState.CURRENT));
     timeline.scheduleRepeatedly(Duration.ofMillis(100), this::checkDeletedBuckets);
+  }
+
+  private static ClusterMap addNearbyRegion(ClusterMap map, String region, int nodeCount) {
+    ClusterMap.Builder extended = map.toBuilder().addRegions(Region.newBuilder().setName(region));
+    for (int number = 1; number <= nodeCount; number++) {
+      extended.addNodes(
+          TestMaps.createNode(
+              extended.getNodesCount() + 1, region, number, /* hasIndexRole= */ false));
+    }
+    return extended.build();
   }
 
   /** Limits each direction of each link, and starts the nodes' pacers. */
@@ -247,6 +278,11 @@ final class SimulatedCluster {
     return future.join();
   }
 
+  /** Advances the time, and stops at a violation. */
+  void runFor(Duration duration) {
+    await(Futures.sleep(timeline, duration));
+  }
+
   /**
    * Checks {@code condition}, which may itself advance the time, every half second for two minutes.
    */
@@ -254,7 +290,7 @@ final class SimulatedCluster {
     long endNanos = timeline.getNanoTime() + Duration.ofMinutes(2).toNanos();
     while (!condition.getAsBoolean()) {
       assertThat(timeline.getNanoTime()).as("the wait for " + description).isLessThan(endNanos);
-      await(Futures.sleep(timeline, Duration.ofMillis(500)));
+      runFor(Duration.ofMillis(500));
     }
   }
 
@@ -286,7 +322,8 @@ final class SimulatedCluster {
   }
 
   Duration createClockOffset() {
-    return Duration.ofMillis(random.nextInt(-180_000, 180_000));
+    int maxMillis = (int) maxClockOffset.toMillis();
+    return Duration.ofMillis(random.nextInt(-maxMillis, maxMillis));
   }
 
   private Duration getDelay(int sourceNodeId, int targetNodeId) {

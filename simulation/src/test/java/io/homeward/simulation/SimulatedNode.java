@@ -24,6 +24,7 @@ import io.homeward.gateway.encryption.ContentKeys;
 import io.homeward.gateway.multipart.PartDirectory;
 import io.homeward.gateway.read.SourceReader;
 import io.homeward.gateway.relay.Relay;
+import io.homeward.operations.OperationsContext;
 import io.homeward.operations.erase.NodeErasure;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
@@ -114,6 +115,7 @@ final class SimulatedNode {
   private InMemoryDisk backup;
   private InMemoryMapStore mapStore = new InMemoryMapStore();
   private @Nullable NodeProcess process;
+  private @Nullable SimulatedAdminApi adminApi;
   private long pausedUntilNanos;
   private boolean isRunning;
   private boolean isDestroyed;
@@ -133,6 +135,11 @@ final class SimulatedNode {
   /** Returns null while the node is down or starting. */
   @Nullable NodeProcess findProcess() {
     return process;
+  }
+
+  /** Returns null while the node is down or starting, and in a cluster without that API. */
+  @Nullable SimulatedAdminApi findAdminApi() {
+    return adminApi;
   }
 
   InMemoryDisk getDisk() {
@@ -160,6 +167,7 @@ final class SimulatedNode {
       isRunning = false;
       pausedUntilNanos = 0;
       process = null;
+      adminApi = null;
       scheduler.stop();
       disk = disk.losePower(cluster.timeline);
       cluster.network.removeNode(self.getId());
@@ -177,7 +185,7 @@ final class SimulatedNode {
     return isDestroyed;
   }
 
-  /** Starts a process whose clocks are off by up to three minutes either way. */
+  /** Starts a process whose clocks are off by up to the cluster's maximum. */
   void start(DiskState diskState) {
     if (isRunning || isDestroyed) {
       return;
@@ -254,7 +262,14 @@ final class SimulatedNode {
         .start();
     var services = member.startServices(router.getShardControl(), storage::getDiskUsage);
     var catalog = new ExtentCatalogClient(router, view, cluster.random);
-    NodeErasure.registerMethod(rpc, scheduler, () -> {});
+    if (cluster.hasAdminApi) {
+      var context =
+          new OperationsContext(
+              member, services, rpc, router, new ShardedIndexClient(router, METERS));
+      adminApi = new SimulatedAdminApi(context, rpc, storage::getDiskUsage, cluster.random);
+    } else {
+      NodeErasure.registerMethod(rpc, scheduler, () -> {});
+    }
     PartDirectory.register(rpc, rpc, member.getHealth());
     Relay.register(rpc, rpc, storage.getReader(), catalog);
     var gateway =

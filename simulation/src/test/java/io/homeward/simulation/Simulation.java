@@ -172,7 +172,7 @@ final class Simulation {
         await(versionWorkload.createBucket());
       }
       if (expiryWorkload != null) {
-        expiryWorkload.shortenDay();
+        ExpiryWorkload.shortenDay(cluster);
         // A crash of the publishing node would leave a day of 24 hours, in which nothing expires.
         awaitCondition(expiryWorkload::hasShortDay, () -> "The short day was not published");
       }

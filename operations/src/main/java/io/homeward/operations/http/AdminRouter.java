@@ -184,7 +184,8 @@ public final class AdminRouter {
         .filter(path -> routes.containsKey(path) && authenticator.hasMonitoringKey(request));
   }
 
-  HttpReply handleRequest(AdminRequest request) {
+  /** Blocks until the handler of {@code request} has ended. */
+  public HttpReply handleRequest(AdminRequest request) {
     try {
       if (request.lacksTls()) {
         throw new AdminException(

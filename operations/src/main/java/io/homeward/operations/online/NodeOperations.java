@@ -2,7 +2,8 @@ package io.homeward.operations.online;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import io.homeward.common.Futures;
+import io.homeward.common.Scheduler;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.api.AdminMessages.LostRemoval;
 import io.homeward.operations.api.AdminMessages.Step;
@@ -86,12 +87,13 @@ public final class NodeOperations {
       return false;
     }
     var erasure = new NodeErasure(context.rpc(), node);
-    long endNanos = System.nanoTime() + INDEX_DELETION_TIMEOUT.toNanos();
-    while (isAlive(node) && System.nanoTime() - endNanos < 0) {
+    Scheduler scheduler = context.rpc().getScheduler();
+    long endNanos = scheduler.getNanoTime() + INDEX_DELETION_TIMEOUT.toNanos();
+    while (isAlive(node) && scheduler.getNanoTime() - endNanos < 0) {
       if (context.startCall(erasure::hasDeletedIndex).join()) {
         return true;
       }
-      Uninterruptibles.sleepUninterruptibly(INDEX_DELETION_POLL_INTERVAL);
+      context.startCall(() -> Futures.sleep(scheduler, INDEX_DELETION_POLL_INTERVAL)).join();
     }
     return false;
   }

@@ -37,7 +37,7 @@ public final class LossDetector {
   private final Set<ShardCommit> unverifiedCommits;
   private final Set<Integer> lostShardIds;
 
-  LossDetector(IndexRouter router, Path dataDirectory) throws IOException {
+  public LossDetector(IndexRouter router, Path dataDirectory) throws IOException {
     this.router = router;
     file = new ChecksummedFile(dataDirectory.resolve(FILE_NAME));
     var saved = SuspectCommits.parseFrom(file.readContent().orElse(ByteBuffer.allocate(0)));
