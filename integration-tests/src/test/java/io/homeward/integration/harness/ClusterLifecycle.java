@@ -144,6 +144,6 @@ public abstract class ClusterLifecycle
       watchdog.destroyForcibly();
       TestFiles.deleteTree(directory.resolve("data"));
     }
-    NodeLogs.assertNoBufferLeak(directory.resolve("logs"));
+    NodeLogs.assertNoDefect(directory.resolve("logs"));
   }
 }

@@ -2,6 +2,7 @@ package io.homeward.integration.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.common.UnexpectedFailures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,15 +18,15 @@ final class NodeLogs {
   private NodeLogs() {}
 
   /** The build turns on Netty's leak detection in every node. */
-  static void assertNoBufferLeak(Path logDirectory) throws IOException {
+  static void assertNoDefect(Path logDirectory) throws IOException {
     if (!Files.exists(logDirectory)) {
       return;
     }
     try (Stream<Path> files = Files.list(logDirectory)) {
       for (Path file : files.toList()) {
         assertThat(Files.readAllLines(file))
-            .filteredOn(line -> line.contains("LEAK:"))
-            .as("buffer leaks in %s", file)
+            .filteredOn(line -> line.contains("LEAK:") || line.contains(UnexpectedFailures.MESSAGE))
+            .as("buffer leaks and unexpected failures in %s", file)
             .isEmpty();
       }
     }
