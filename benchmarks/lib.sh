@@ -1,7 +1,8 @@
 # shellcheck shell=bash
 # Shared by the benchmark scripts. Needs Linux and jq.
 # Variables: WORK_DIRECTORY (parent of the cluster's state; default: $TMPDIR), BASE_PORT (9100),
-# DEV_OPTIONS (more flags for "homeward dev"), WARM_UP (20s) and DURATION (30s) of measure_uploads.
+# DEV_OPTIONS (more flags for "homeward dev"), and WARM_UP (20s), CLIENT_WARM_UP (15s) and DURATION (30s)
+# of measure_uploads.
 # The nodes run with production's JVM options and EVENT_LOOPS (4) event loops; PROFILE=dev keeps
 # the smaller ones of "homeward dev". SERVER_CPUS and CLIENT_CPUS (lists for taskset) separate the
 # nodes from the link simulator and the load. HOMEWARD_SERVER_ROOT names another built checkout
@@ -121,8 +122,8 @@ measure_uploads() {
   start_counts "$directory" "${server_pids[@]}"
   start_millis=$(get_cpu_millis "${server_pids[@]}")
   start_metrics_interval
-  # In the first seconds the client opens its connections. They count for CPU only.
-  "$homeward" bench "$@" --warm-up 4s --duration "${DURATION:-30s}" --output "$result_file" | sed '$d'
+  # In the first seconds the client opens its connections and compiles its code. They count for CPU only.
+  "$homeward" bench "$@" --warm-up "${CLIENT_WARM_UP:-15s}" --duration "${DURATION:-30s}" --output "$result_file" | sed '$d'
   print_metrics_interval
   "$idle_command"
   cpu_millis=$(($(get_cpu_millis "${server_pids[@]}") - start_millis))
