@@ -113,6 +113,29 @@ At 10,000/s the new build's queue, replication and apply each stayed within 5 ms
 **At 30,000/s the p99 got worse.** Every measurement of both builds contains one change of leader, since ten seconds of warm-up do not finish the spreading of the leaders. For the new build the counters show a planned
 transfer and no election. Why it costs three times as much there was not found. The undone rule was still in that build. A run whose leaders had settled had +21.
 
+### The same loads with a settled generator
+
+A second series, of `c6e0359a` with 25 s of warm-up and no change of leader, had a p99 of +68 to +115 at 30,000/s (0.4.0: +107 to +135), and +55 to +84 at 10,000/s (+67 to +111).
+So the transfer explained the regression, but not the level. The servers' waits stayed within 7 ms, and the generator was late.
+
+Each measurement started a new generator and dropped only its first 4 s. A third series listed the longest upload of each second. **In all twelve such measurements, of both builds, the worst second was the
+generator's twelfth or thirteenth,** at +108 to +279. Most other seconds stayed below +60. That is when the generator closes the surplus connections of its first second, which have been idle for 10 s. That the closing
+causes the stall was not tested separately. The first guess, that it was still opening connections, was wrong. The scripts now drop 15 s. Each run measured both ways on one cluster, the short way first:
+
+| p99, in the order run | 0.4.0, from second 4 | `c6e0359a`, from second 4 | 0.4.0, from second 15 | `c6e0359a`, from second 15 |
+|---|---|---|---|---|
+| 20 KB, 10,000/s | +173, +86, +48 | +69, +67, +75 | +34, +20, +17 | +17, **+69,** +16 |
+| 1 KB, 30,000/s | +90, +75, +59 | +82, +83, +57 | +23, +19, +20 | +21, +17, +18 |
+
+The host stole up to 2.7 cores in the first run of 0.4.0, and below 0.2 otherwise. Nothing failed, and no measurement contains an election. From second 15, the p50 is +6 against +9 to +12 at 10,000/s,
+with 1.2 to 1.3 ms of CPU against 1.2 to 1.5. At 30,000/s it is +8 to +10 against +9 to +11, with 0.6 ms for both. **So the target at 30,000/s is met, and 0.4.0 had met it too.**
+
+The +16 at 10,000/s is a sum of short waits, each at its p99: the nearby write up to 7 to 10 ms beside the index's queue 5, replication 5 and apply 2 to 3. The run with +69 had three bad seconds, in which only the wait
+for the link rose. The generator was on time, and the cause is unknown.
+
+The same runs sampled each index node's threads while the leaders spread at 30,000/s. In the second in which a node first led, **its compiler threads took 1.5 to 3 cores,** against under 0.5 before and afterwards, in both builds.
+That confirms that the successor's code is cold. At 7,500 commits/s its busiest thread stayed below 0.6 cores; at the peak it gets twice that rate on a quarter of the cores.
+
 ## What stands in the way
 
 | Obstacle | Measurement | What could remove it |
@@ -120,4 +143,5 @@ transfer and no election. Why it costs three times as much there was not found. 
 | **A coded batch waits, and then for the slowest of six nodes.** The typical upload is at 2.1 to 2.3 times its limit. | The nearby write takes 21 to 25 ms, against an echo and a sync of 6 to 7. [No variant](nearby-traffic.md) took more than 1.5 ms from it. | A code that needs only the fastest of more nodes, which is a new format |
 | **Clients that cannot move** | With `even`, one machine made 99% of the measured refusals. It lost 4.7 cores, and its network carried 0.57 Gbps, against 0.52 of its clients' bytes alone. | Nothing in the gateway |
 | **A leader has no reserve.** | Its thread ends near 18,000 commits/s, and the peak brings 15,000. A backlog then drains at a fifth of the rate at which it arose. | More shards, or [reading keys in batches](leader-thread.md) |
+| **A node that has never led compiles while it takes a full shard.** | Its compiler takes 1.5 to 3 cores, and a leader has no reserve. | Running the leader's code when a node starts, as the gateway does |
 | **CPU is flat,** at 96 to 98 cores against the target of 70. | The nearby loops take 45, and [no part of them](data-path-cpu.md) is large. | Fewer and busier gateways |
