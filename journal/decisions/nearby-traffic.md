@@ -97,7 +97,7 @@ model found that, and they are back with their original faults and limits. Three
 | `leavesOwnNodeOnlyWhileItsDiskStalls` | A replica is on the own node again 2.3 s after its disk resumes | After 4.8 to 6.0 s | The stalled appends raise the node's mean latency. An avoided node gets no new samples, and its mean decays by only 7% per second. |
 | `hedgesNothingWhileOwnNetworkStallsBriefly` | No hedge during stalls of 25 ms every 300 ms | 7 hedges in 1,875 uploads, each within 4 ms of a stall's end | The first answer after a stall makes older appends count as overtaken, although their own answers are about to arrive. |
 
-Both cost only traffic: every upload is stored, and the first test's limit on latency holds.
+Both cost only traffic: every upload is stored, and the first test's limit on latency holds. They were [fixed later](../bugs/one-stall-misled-placement-and-hedging.md).
 
 ## What did not work
 

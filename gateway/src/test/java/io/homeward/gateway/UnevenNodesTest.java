@@ -9,7 +9,6 @@ import com.google.common.math.Quantiles;
 import com.google.common.math.Stats;
 import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.protocol.storage.AppendRequest;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -184,7 +183,6 @@ class UnevenNodesTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "replica nodes after the stall")
   void leavesOwnNodeOnlyWhileItsDiskStalls() {
     runUploads(100);
     Runnable resumeDisk = fixture.disks.get(GATEWAY_NODE_ID).suspendOperations();
@@ -201,7 +199,6 @@ class UnevenNodesTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "hedges during stalls of the own network")
   void hedgesNothingWhileOwnNetworkStallsBriefly() {
     long periodNanos = Duration.ofMillis(300).toNanos();
     long stallNanos = Duration.ofMillis(25).toNanos();

@@ -22,6 +22,12 @@ public final class NodeLatency {
   /** Bounds the time for which one pause keeps a node unused. */
   private static final long MAX_SAMPLE_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** One append that takes this long shows a stall. */
+  private static final long MIN_STALL_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** A stall after this time without one predicts no other, and adds no samples to the mean. */
+  private static final long ISOLATED_STALL_GAP_NANOS = Duration.ofSeconds(30).toNanos();
+
   /** Lets the least latency follow a lasting change of the path. */
   private static final long MIN_RISE_PER_SAMPLE_NANOS = 1000;
 
@@ -29,9 +35,13 @@ public final class NodeLatency {
   private long meanNanos;
   private long minNanos = MAX_SAMPLE_NANOS;
   private long updatedNanos;
+  private long lastStallNanos;
+  private long isolatedStallEndNanos;
 
   NodeLatency(long nowNanos) {
     updatedNanos = nowNanos;
+    lastStallNanos = nowNanos - ISOLATED_STALL_GAP_NANOS;
+    isolatedStallEndNanos = nowNanos;
   }
 
   /** Returns whether the difference is worth a change of nodes. */
@@ -54,8 +64,16 @@ public final class NodeLatency {
     minNanos = Math.min(minNanos + MIN_RISE_PER_SAMPLE_NANOS, nowNanos - sentNanos);
     long previousNanos = getMeanNanos(nowNanos);
     long sampleNanos = Math.clamp(nowNanos - sentNanos - sharedDelayNanos, 0, MAX_SAMPLE_NANOS);
-    meanNanos = previousNanos + (sampleNanos - previousNanos) / SMOOTHING_SAMPLE_COUNT;
-    updatedNanos = nowNanos;
+    if (sampleNanos >= MIN_STALL_NANOS) {
+      if (nowNanos - lastStallNanos >= ISOLATED_STALL_GAP_NANOS) {
+        isolatedStallEndNanos = nowNanos;
+      }
+      lastStallNanos = nowNanos;
+    }
+    if (sentNanos - isolatedStallEndNanos >= 0) {
+      meanNanos = previousNanos + (sampleNanos - previousNanos) / SMOOTHING_SAMPLE_COUNT;
+      updatedNanos = nowNanos;
+    }
   }
 
   /** Returns the latency without any queue. */

@@ -63,11 +63,17 @@ final class ChunkHedging {
   long getDueNanos(Append append, long nowNanos) {
     long delayNanos = getDelayNanos(append);
     long waitedNanos = nowNanos - append.getSentNanos();
+    // The answers that a stall has held back arrive in any order.
+    boolean followsStall =
+        append
+            .getExtent()
+            .getOutboundPath()
+            .hasStalledUntil(append.getSentNanos(), nowNanos - delayNanos / 2);
     boolean awaitsEvidence =
         waitedNanos >= delayNanos
             && waitedNanos < UNOVERTAKEN_DELAY_FACTOR * delayNanos
             && append.getExtent().getRelay() == null
-            && !isOvertaken(append);
+            && (followsStall || !isOvertaken(append));
     return awaitsEvidence ? nowNanos + delayNanos / 4 : append.getSentNanos() + delayNanos;
   }
 

@@ -13,8 +13,13 @@ final class OutboundPath {
   /** Fewer answers in a window may all have met one stall. */
   private static final int MIN_SAMPLE_COUNT = 8;
 
+  /** A path with appends on it has stalled if no other node answers for this long. */
+  private static final long MIN_STALL_NANOS = Duration.ofMillis(10).toNanos();
+
   private long latestAnsweredSendNanos;
   private long lastAnswerNanos;
+  private long silenceStartNanos;
+  private long silenceEndNanos;
   private long windowEndNanos;
   private int sampleCount;
   private long minSampleNanos = Long.MAX_VALUE;
@@ -23,11 +28,17 @@ final class OutboundPath {
   OutboundPath(long nowNanos) {
     latestAnsweredSendNanos = nowNanos - 1;
     lastAnswerNanos = nowNanos;
+    silenceStartNanos = nowNanos;
+    silenceEndNanos = nowNanos;
     windowEndNanos = nowNanos;
   }
 
   /** Records that another node has answered the append that was sent at {@code sentNanos}. */
   void recordAnswer(long sentNanos, long nowNanos) {
+    if (getSilenceNanos(nowNanos) >= MIN_STALL_NANOS) {
+      silenceStartNanos = lastAnswerNanos;
+      silenceEndNanos = nowNanos;
+    }
     lastAnswerNanos = nowNanos;
     if (!hasAnsweredSendSince(sentNanos)) {
       latestAnsweredSendNanos = sentNanos;
@@ -46,6 +57,13 @@ final class OutboundPath {
    */
   boolean hasAnsweredSendSince(long nanos) {
     return latestAnsweredSendNanos - nanos >= 0;
+  }
+
+  /** Returns whether a stall held back a send at {@code sentNanos} until {@code minEndNanos}. */
+  boolean hasStalledUntil(long sentNanos, long minEndNanos) {
+    return sentNanos - silenceStartNanos >= 0
+        && silenceEndNanos - sentNanos >= MIN_STALL_NANOS / 2
+        && silenceEndNanos - minEndNanos >= 0;
   }
 
   /** Returns for how long no other node has answered. */
