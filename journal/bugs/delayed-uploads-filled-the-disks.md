@@ -26,8 +26,11 @@ within its node's share of the remaining space. Reserving its whole size, or unt
 | 25 of 3 MB | 307 of 435 | 0 of 451 |
 | 100 of 5 MB | | 332 of 453 |
 
-**Still open.** The last row offers more than all free space within a second, before any fill ratio reaches the soft watermark. A share below that watermark would refuse bursts at
+**Third cause.** The last row offers more than all free space within a second, before any fill ratio reaches the soft watermark. A share below that watermark would refuse bursts at
 one gateway that fit easily. We also tried to pause each chunk beyond its node's share of the last 1.5 s: 42 to 67% were still refused, for a reason that we did not find, and it was removed.
-The storage nodes would have to refuse large appends themselves. `BackpressureTest.refusesBurstBelowSoftWatermarkThatExceedsTheFreeSpace` is expected to fail.
 
-**Cost.** Such an upload gets its `SlowDown` after its wait.
+**Third fix.** Only a storage node knows its fill ratio in time, so from 0.96 it refuses the appends of large uploads itself. That refusal reports the true ratio instead of 1, which would have stopped
+the thumbnails too. The chunk waits for space, as it did when the gateway knew. Below the soft watermark, one gateway may also reserve no more than the whole region has left.
+`BackpressureTest.refusesBurstBelowSoftWatermarkThatExceedsTheFreeSpace` was an expected failure, and `StorageNodeTest.keepsSpaceForSmallUploadsWhenLargeOnesFillTheDisk` covers the node.
+
+**Cost.** Such an upload gets its `SlowDown` after its wait. One gateway starts at most the region's free space in uploads above 256 KiB per 5 s, each counted with up to 5 MiB.

@@ -10,7 +10,6 @@ import io.homeward.objectapi.ObjectStoreException.Reason;
 import io.homeward.objectapi.RequestKind;
 import io.homeward.objectapi.UploadSink;
 import io.homeward.protocol.object.ObjectInfo;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +32,6 @@ class BackpressureTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "last upload of a burst that exceeds all free space")
   void refusesBurstBelowSoftWatermarkThatExceedsTheFreeSpace() {
     fixture.setFillRatio(0.69);
 

@@ -29,6 +29,9 @@ import java.util.concurrent.CompletableFuture;
  * the scheduler of the {@link RpcClient}, and fail with an {@code RpcException}.
  */
 public final class StorageClient {
+  /** From this fill ratio, a node keeps its remaining space for the appends of small uploads. */
+  public static final float MAX_LARGE_UPLOAD_FILL_RATIO = 0.96f;
+
   private static final CallOptions CONTROL_OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(10));
   private static final CallOptions VERIFY_OPTIONS =

@@ -128,10 +128,9 @@ public final class NodeStatus {
 
   public void recordResponse(AppendResponse response, long nowNanos) {
     reachability.clearSuspicion();
-    if (response.getStatus() == AppendStatus.APPEND_STATUS_OK) {
+    if (response.getStatus() == AppendStatus.APPEND_STATUS_OK
+        || response.getStatus() == AppendStatus.APPEND_STATUS_NO_SPACE) {
       fillRatio = response.getFillRatio();
-    } else if (response.getStatus() == AppendStatus.APPEND_STATUS_NO_SPACE) {
-      fillRatio = 1;
     } else {
       // CLOSED concerns one replica, usually after an earlier failure, and not the node.
       if (response.getStatus() != AppendStatus.APPEND_STATUS_CLOSED) {

@@ -1,6 +1,7 @@
 package io.homeward.gateway.session;
 
 import io.homeward.rpc.TrafficClass;
+import io.homeward.storage.StorageClient;
 
 /** A kind of chunk. Each kind has its own extents, so that none waits behind another. */
 public enum ChunkKind {
@@ -9,11 +10,11 @@ public enum ChunkKind {
   /** Such uploads at a high rate, whose batches are stored under a Reed-Solomon code. */
   SMALL_CODED(TrafficClass.SMALL_WRITE, 1),
   /** A chunk of a larger upload, stored as three copies. */
-  LARGE(TrafficClass.WRITE, 0.96),
+  LARGE(TrafficClass.WRITE, StorageClient.MAX_LARGE_UPLOAD_FILL_RATIO),
   /** A chunk of a larger upload, stored under a Reed-Solomon code. */
-  CODED(TrafficClass.WRITE, 0.96),
+  CODED(TrafficClass.WRITE, StorageClient.MAX_LARGE_UPLOAD_FILL_RATIO),
   /** A chunk of a copy, which a relay reads in the source's region. */
-  COPY(TrafficClass.WRITE, 0.96);
+  COPY(TrafficClass.WRITE, StorageClient.MAX_LARGE_UPLOAD_FILL_RATIO);
 
   private final TrafficClass trafficClass;
   private final double maxFillRatio;

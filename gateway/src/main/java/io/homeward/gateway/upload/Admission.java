@@ -102,13 +102,14 @@ final class Admission {
 
   /**
    * The queues of all event loops together can hold more than the space that is left, so an upload
-   * starts only within its node's share. It reserves at most its first window, since it sees the
-   * fill ratio again before it sends more.
+   * starts only within its node's share. Below the soft watermark, one node may use all shares. An
+   * upload reserves at most its first window, since it sees the fill ratio again before it sends
+   * more.
    */
   private CompletableFuture<Void> reserveSpace(RegionStatus region, Priority priority, long size) {
     double maxReservedBytes =
         region.getFillRatio() <= getSoftWatermark(priority)
-            ? Double.POSITIVE_INFINITY
+            ? getRemainingBytes(region, priority)
             : getNodeShareBytes(region, priority);
     boolean hasSpace =
         priority == Priority.SMALL_UPLOAD
@@ -166,11 +167,16 @@ final class Admission {
         / context.loopCount();
   }
 
-  /** Returns this node's share of the space that is left below the hard watermark. */
   private static double getNodeShareBytes(RegionStatus region, Priority priority) {
+    return getRemainingBytes(region, priority) / Math.max(1, region.getGatewayNodes().size());
+  }
+
+  /** Returns the space below the hard watermark, which is unlimited until the nodes report. */
+  private static double getRemainingBytes(RegionStatus region, Priority priority) {
     double remainingRatio = priority.hardWatermark - region.getFillRatio();
-    double remainingBytes = remainingRatio * region.getCapacityBytes() / RegionStatus.COPY_COUNT;
-    return remainingBytes / Math.max(1, region.getGatewayNodes().size());
+    return region.getCapacityBytes() == 0
+        ? Double.POSITIVE_INFINITY
+        : remainingRatio * region.getCapacityBytes() / RegionStatus.COPY_COUNT;
   }
 
   private CompletableFuture<Void> refuseUpload(ObjectStoreException failure) {

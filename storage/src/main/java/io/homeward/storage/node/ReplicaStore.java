@@ -14,6 +14,7 @@ import io.homeward.protocol.storage.ListReplicasRequest;
 import io.homeward.protocol.storage.ListReplicasResponse;
 import io.homeward.protocol.storage.WritePurpose;
 import io.homeward.storage.HeadroomShare;
+import io.homeward.storage.StorageClient;
 import io.homeward.storage.StorageSettings;
 import io.homeward.storage.disk.BlockFormat;
 import io.homeward.storage.disk.Disk;
@@ -178,9 +179,11 @@ final class ReplicaStore {
                     .register(meters)
                     .increment();
               }
-              // A refusal reads as full even if a smaller append would fit.
+              // A refusal reads as full for its kind of append, even if a shorter one would fit.
               float fillRatio =
-                  status == AppendStatus.APPEND_STATUS_NO_SPACE ? 1 : space.getFillRatio();
+                  status == AppendStatus.APPEND_STATUS_NO_SPACE
+                      ? Math.max(space.getFillRatio(), getMaxFillRatio(request))
+                      : space.getFillRatio();
               return AppendResponse.newBuilder().setStatus(status).setFillRatio(fillRatio).build();
             });
   }
@@ -263,6 +266,10 @@ final class ReplicaStore {
     long length = Math.max(request.getOffset() + byteCount, request.getFinalLength());
     long missingBytes = BlockFormat.getFileSize(length) - replica.reservedBytes;
     if (missingBytes > 0) {
+      // Gateways learn the fill ratio from responses, so a burst reaches the node before they do.
+      if (isUpload && space.getFillRatio() >= getMaxFillRatio(request)) {
+        return AppendStatus.APPEND_STATUS_NO_SPACE;
+      }
       boolean isReplacement =
           request.getFinalLength() > 0 && hasReplicaOfLength(request.getExtentId(), length);
       if (!space.tryReserve(missingBytes, HeadroomShare.of(request.getPurpose(), isReplacement))) {
@@ -271,6 +278,12 @@ final class ReplicaStore {
       replica.reservedBytes += missingBytes;
     }
     return null;
+  }
+
+  private static float getMaxFillRatio(AppendRequest request) {
+    return request.getPurpose() == WritePurpose.WRITE_PURPOSE_UPLOAD && !request.getIsSmall()
+        ? StorageClient.MAX_LARGE_UPLOAD_FILL_RATIO
+        : 1;
   }
 
   BackgroundThrottle getBackgroundThrottle() {

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
+import io.homeward.protocol.storage.AppendResponse;
 import io.homeward.protocol.storage.AppendStatus;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.ListReplicasRequest;
@@ -22,6 +23,7 @@ import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.storage.Placements;
 import io.homeward.storage.SimulatedStorageCluster;
+import io.homeward.storage.StorageClient;
 import io.homeward.storage.StorageSettings;
 import io.homeward.storage.disk.Disk;
 import io.homeward.storage.testing.InMemoryDisk;
@@ -317,6 +319,27 @@ class StorageNodeTest {
     assertThat(cluster.read(NEARBY_CLIENT, extent, 0, SMALL_SIZE)).isEqualTo(data);
     cluster.restartAfterPowerLoss(NODE);
     assertThat(cluster.read(NEARBY_CLIENT, extent, 0, SMALL_SIZE)).isEqualTo(data);
+  }
+
+  @Test
+  void keepsSpaceForSmallUploadsWhenLargeOnesFillTheDisk() {
+    byte[] data = cluster.createBytes(LARGE_SIZE);
+    long length = 0;
+    while (append(length, data) == APPEND_STATUS_OK) {
+      length += LARGE_SIZE;
+    }
+
+    AppendResponse refusal = appendToNewExtent(TrafficClass.WRITE, data);
+    assertThat(refusal.getStatus()).isEqualTo(APPEND_STATUS_NO_SPACE);
+    assertThat(refusal.getFillRatio()).isBetween(StorageClient.MAX_LARGE_UPLOAD_FILL_RATIO, 0.99f);
+    assertThat(appendToNewExtent(TrafficClass.SMALL_WRITE, new byte[BATCH_SIZE]).getStatus())
+        .isEqualTo(APPEND_STATUS_OK);
+  }
+
+  private AppendResponse appendToNewExtent(TrafficClass trafficClass, byte[] data) {
+    var options = new CallOptions(trafficClass, Duration.ofSeconds(10));
+    return cluster.scheduler.await(
+        cluster.client.append(createExtent(), 0, Unpooled.wrappedBuffer(data), options).getFirst());
   }
 
   @Test
