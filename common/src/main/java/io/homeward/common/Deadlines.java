@@ -16,6 +16,9 @@ public final class Deadlines {
   /** The silence of a shard after which such a check fails an upload. */
   public static final Duration MAX_HOME_SILENCE = GIVE_UP.minus(CHECK_INTERVAL);
 
+  /** The same for a whole home region, whose shards are polled because an upload is overdue. */
+  public static final Duration MAX_POLLED_SILENCE = getShare(40);
+
   /** The silence after which a gateway accepts no more uploads for a home region. */
   public static final Duration UNREACHABLE_SILENCE = getShare(120);
 

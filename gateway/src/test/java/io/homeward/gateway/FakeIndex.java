@@ -193,6 +193,9 @@ final class FakeIndex implements IndexClient {
   }
 
   @Override
+  public void pollShards(String homeRegion) {}
+
+  @Override
   public boolean hasAnsweredWithin(int shardId, Duration age) {
     if (silentSinceNanos != null) {
       return scheduler.getNanoTime() - silentSinceNanos <= age.toNanos();

@@ -38,7 +38,6 @@ class RefusalDeadlineTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "200 ms are left for the answer to arrive")
   void refusesWithinFiveSecondsOfTheLastByteIfHomeIsLostUnderBackpressure() {
     pauseOtherNodes(Duration.ofMinutes(1));
     fixture.scheduler.schedule(
@@ -46,6 +45,32 @@ class RefusalDeadlineTest {
         () -> fixture.index.silentSinceNanos = fixture.scheduler.getNanoTime());
 
     assertRefusedInTime(fixture.startPut("key", new byte[20_000]));
+  }
+
+  /** Until then, the upload is like one that succeeds after a longer backpressure. */
+  @Test
+  @KnownBug(failureMessage = "200 ms are left for the answer to arrive")
+  void refusesWithinFiveSecondsOfTheLastByteIfHomeIsLostJustBefore() {
+    pauseOtherNodes(Duration.ofMinutes(1));
+    fixture.scheduler.schedule(
+        Duration.ofSeconds(4),
+        () -> fixture.index.silentSinceNanos = fixture.scheduler.getNanoTime());
+
+    assertRefusedInTime(fixture.startPut("key", new byte[20_000]));
+  }
+
+  @Test
+  void refusesOverdueUploadSoonAfterHomeIsLost() {
+    pauseOtherNodes(Duration.ofMinutes(1));
+    var upload = fixture.startPut("key", new byte[20_000]);
+    fixture.scheduler.runFor(Duration.ofSeconds(20));
+    assertThat(upload).as("upload while home answers").isNotDone();
+
+    fixture.index.silentSinceNanos = fixture.scheduler.getNanoTime();
+    fixture.scheduler.runFor(Duration.ofMillis(2600));
+
+    assertThat(upload).isDone();
+    assertThat(fixture.awaitFailure(upload)).isEqualTo(Reason.UNAVAILABLE);
   }
 
   @Test

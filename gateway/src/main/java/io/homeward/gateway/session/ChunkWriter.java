@@ -134,10 +134,31 @@ public final class ChunkWriter implements Append.Listener {
     long nowNanos = context.getNanoTime();
     extentsByRegion.values().forEach(extents -> extents.maintainExtents(nowNanos));
     relayedChunks.failAbandonedChunks(nowNanos, isShardSilent(), this::failChunk);
-    unfinishedChunks.stream()
-        .filter(chunk -> isCutOff(chunk, nowNanos))
-        .toList()
-        .forEach(chunk -> failChunk(chunk, createShardUnreachable()));
+    failCutOffChunks(nowNanos);
+  }
+
+  /**
+   * Fails the chunks whose clients wait for an answer that a silent home would make too late (P3).
+   * One silent shard may be electing a leader, so only the whole region gets the shorter timeout.
+   */
+  private void failCutOffChunks(long nowNanos) {
+    List<Chunk> lateChunks =
+        unfinishedChunks.stream()
+            .filter(chunk -> nowNanos - chunk.createdNanos >= CUT_OFF_TIMEOUT_NANOS)
+            .filter(ChunkWriter::mayClientAwaitAnswer)
+            .toList();
+    if (lateChunks.isEmpty()) {
+      return;
+    }
+    index.pollShards(session.getHomeRegion());
+    boolean isHomeSilent =
+        !index.hasAnyShardAnsweredWithin(session.getHomeRegion(), Deadlines.MAX_POLLED_SILENCE);
+    for (Chunk chunk : lateChunks) {
+      boolean isOverdue = nowNanos - chunk.createdNanos >= Deadlines.MAX_HOME_SILENCE.toNanos();
+      if (isShardSilent() || (isOverdue && isHomeSilent)) {
+        failChunk(chunk, createShardUnreachable());
+      }
+    }
   }
 
   void failAllChunks() {
@@ -281,12 +302,6 @@ public final class ChunkWriter implements Append.Listener {
         Math.min(session.getRegistrationWaitNanos(nowNanos), nowNanos - chunk.createdNanos);
     return waitNanos >= CUT_OFF_TIMEOUT_NANOS
         && nowNanos - chunk.listener.getDeadline().startWaitAt(nowNanos - waitNanos) >= 0;
-  }
-
-  private boolean isCutOff(Chunk chunk, long nowNanos) {
-    return nowNanos - chunk.createdNanos >= CUT_OFF_TIMEOUT_NANOS
-        && mayClientAwaitAnswer(chunk)
-        && isShardSilent();
   }
 
   private static boolean mayClientAwaitAnswer(Chunk chunk) {

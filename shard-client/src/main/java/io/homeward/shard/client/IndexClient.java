@@ -141,4 +141,7 @@ public interface IndexClient {
 
   /** Returns whether the shard's leader has answered within {@code age}. It is asked every 2 s. */
   boolean hasAnsweredWithin(int shardId, Duration age);
+
+  /** Asks the leaders of {@code homeRegion} now, unless they have just answered. */
+  void pollShards(String homeRegion);
 }

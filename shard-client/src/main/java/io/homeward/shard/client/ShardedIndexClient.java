@@ -272,6 +272,11 @@ public final class ShardedIndexClient implements IndexClient {
     return router.hasAnsweredWithin(shardId, age);
   }
 
+  @Override
+  public void pollShards(String homeRegion) {
+    getSnapshot().getShards(homeRegion).forEach(shard -> router.pollShard(shard.getId()));
+  }
+
   /** Returns the next shard in rotation, and skips those that are silent unless all are. */
   private int selectShardId(String homeRegion) {
     List<Shard> shards = getSnapshot().getShards(homeRegion);

@@ -159,6 +159,11 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
     routes.pollNode(nodeId);
   }
 
+  /** Asks the leader of {@code shardId} for an answer, unless it has just sent one. */
+  public void pollShard(int shardId) {
+    routes.pollShard(shardId);
+  }
+
   /** See {@link ShardClock#translateDeadline}. Read {@code now} before this call. */
   public Optional<ShardTime> translateDeadline(int shardId, ShardTime deadline, ShardTime now) {
     return findClock(shardId)

@@ -86,6 +86,14 @@ final class RouteTable implements Cancellable {
         .thenAccept(response -> finishPoll(nodeId, sentNanos, response));
   }
 
+  void pollShard(int shardId) {
+    ShardRoute route = findRoute(shardId);
+    if (route != null
+        && !route.getClock().hasSampleSince(scheduler.getNanoTime() - TICK_INTERVAL.toNanos())) {
+      pollNode(route.getPreferredNodeId());
+    }
+  }
+
   @Override
   public void cancel() {
     timer.cancel();
