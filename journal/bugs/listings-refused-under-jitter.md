@@ -26,7 +26,20 @@ A fixed pool of connections does not grow, and keeps yielding. A flow that has s
 **Runs of the final build.** Two refused nothing, one of them on reserved cores. An earlier one, at a load average of about 130, had 69% of the listings and 38% of the uploads refused, and 249 uploads timed out.
 Its cluster was probably short of cores; that was not traced.
 
-**Remaining.** With a later change to the jitter's estimate, 3 of those 80 seeds failed, all where the delay's mean is 60 or 120 ms and its peaks exceed a yielding flow's longest target of 300 ms.
-Once such a flow sheds, about 90% of it is refused while the delay stays above the usual one.
+**Second cause.** 9 of 400 runs of the model still refused listings, all at a mean delay of 120 ms. The raised target ended at 300 ms, so a higher peak stopped the attempt.
+The flow also shed after 1 s instead of 2, because the rate to which it had yielded predicted that its queue would not drain.
 
-**Test.** `DelayedGatewayTest.refusesNoNewListingsBesideUploadsWhileItPauses`.
+**Second fix.** The raised target may reach 1 s, as for other flows, and no drain time is predicted meanwhile. None of 2,000 runs (four delays, 500 seeds) refuses anything.
+
+| Tried | Runs that refuse, of 400 |
+|---|---|
+| A target above 300 ms only for a delay that remained at the lowest limit | 4 |
+| Also for one that remained while the throughput was below its peak | 1 |
+| That, without the prediction | 0, but a storm would keep that target for seconds after it sheds |
+| **Any target up to 1 s until the flow sheds, without the prediction** | 0 |
+
+**Its cost.** A storm of reads whose delay is not in the index sheds after up to 2 s, and its target grows by 100 ms per half second until then.
+
+**Remaining.** If a stall of several seconds makes a new flow of listings shed, and the delay then stays above the usual one, over 90% of it is refused until the usual delay has followed, which is an average over a minute.
+
+**Test.** `DelayedGatewayTest.refusesNoNewListingsBesideUploadsWhileItPauses`, with 100 seeds for each delay.

@@ -300,7 +300,7 @@ final class Flow {
     if (isYielding
         && isFallingBehind(nowNanos)
         && catchUp.tryRaiseTarget(standingDelay.getMinimum(), delayNanos - nearbyNanos, nowNanos)
-        && limitingSeconds < MAX_TARGET_SECONDS) {
+        && limitingSeconds < MAX_TOLERATED_SECONDS) {
       limit.increaseQuickly(elapsedSeconds);
     } else if (!isYielding && hasExcess && load.isBelowCapacity()) {
       toleratedDelay.confirmDelay(standingDelay.getMinimum(), nowNanos);
@@ -392,7 +392,7 @@ final class Flow {
 
   private double getYieldingTargetSeconds(long nowNanos) {
     double targetSeconds = load.writes().usualDelaySeconds() + YIELDING_MARGIN_SECONDS;
-    return Math.min(MAX_TARGET_SECONDS, Math.max(targetSeconds, catchUp.getSeconds(nowNanos)));
+    return Math.min(MAX_TOLERATED_SECONDS, Math.max(targetSeconds, catchUp.getSeconds(nowNanos)));
   }
 
   private double getQueueTargetSeconds() {
@@ -434,9 +434,12 @@ final class Flow {
     }
     double drainSeconds =
         waitingRequests.size() / Math.max(admissions.getRate(nowNanos), getUsualRate(nowNanos));
+    // The rate to which a flow has yielded predicts a far too long wait under its raised target.
+    boolean isCatchingUp = isYielding && catchUp.getSeconds(nowNanos) > 0;
     return (scaledCount > MAX_WAITING_COUNT && waitNanos > MAX_WAIT_NANOS / 20)
         || waitNanos > MAX_WAIT_NANOS
         || (predictsDrainTime
+            && !isCatchingUp
             && waitNanos > MAX_WAIT_NANOS / 2
             && drainSeconds > MAX_DRAIN_SECONDS);
   }

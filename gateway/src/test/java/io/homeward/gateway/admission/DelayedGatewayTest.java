@@ -1,6 +1,7 @@
 package io.homeward.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.homeward.common.Futures;
 import io.homeward.common.load.DelayMeter;
@@ -13,8 +14,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleSupplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -76,9 +81,10 @@ class DelayedGatewayTest {
     assertThat(uploads.refusedCount).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {10, 30, 60, 120})
-  void refusesNoNewListingsBesideUploadsWhileItPauses(int meanDelayMillis) {
+  @ParameterizedTest(name = "meanDelayMillis={0}, seed={1}")
+  @MethodSource("listDelaysAndSeeds")
+  void refusesNoNewListingsBesideUploadsWhileItPauses(int meanDelayMillis, long seed) {
+    random.setSeed(seed);
     var uploads = new Client(RequestKind.WRITE, 200);
     runWithDelay(15, () -> 5);
     pauseRepeatedly(300, 2000);
@@ -91,6 +97,12 @@ class DelayedGatewayTest {
     }
 
     assertThat(listings.refusedCount + uploads.refusedCount).isZero();
+  }
+
+  static Stream<Arguments> listDelaysAndSeeds() {
+    return Stream.of(10, 30, 60, 120)
+        .flatMap(
+            millis -> LongStream.rangeClosed(1, 100).mapToObj(seed -> arguments(millis, seed)));
   }
 
   @ParameterizedTest
