@@ -61,6 +61,8 @@ the drain. Pooling the senders' delays fixed it for three or more senders (`empt
 bug. And a score of one short run is a small sample: a p99 over 30 s is one event of 300 ms, and the random
 workloads spread the utilization by about one point. So other seeds can miss the bounds: 2 of 24 in
 `givesReadsASixthOfAContendedLink`. Bounds on the mean of five seeds were undone as less strict.
+With the present pacer that test passes with all of 40 seeds, and now runs 24. Of six other seeds for the whole class, two fail: both in
+`fillsALinkThatHealsToANewHighestRate` with backpressure, and one also with a queue of 12.3 ms instead of 12 at 10 Mbps.
 
 **Tests.** In `PacerModelTest`: `fillsAHealedLinkWithinFiveSeconds`, `returnsToItsFormerRateWithinSixSeconds`,
 `continuesAProbeThroughJitter`, `findsANewHighestRate*` and `recoversFromALowRateUnderLastingJitter`.

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the production pacers in virtual time, so the bounds hold on any machine. */
@@ -143,9 +144,14 @@ class PacerModelTest {
     assertFull(cluster.runFor(10), 0.92, 25);
   }
 
-  @Test
-  void givesReadsASixthOfAContendedLink() {
-    var cluster = new ModelCluster(SENDER_COUNT, SEED);
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 24);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void givesReadsASixthOfAContendedLink(long seed) {
+    var cluster = new ModelCluster(SENDER_COUNT, seed);
     cluster.getNode(1).startBacklog(/* isRead= */ false);
     IntStream.of(2, 3, 4).forEach(id -> cluster.getNode(id).startBacklog(/* isRead= */ true));
     cluster.runFor(10);

@@ -196,7 +196,19 @@ class LostCommitsTest {
   @KnownBug(failureMessage = "INDEX_STATUS_NO_SUCH_KEY")
   void refusesMapsWithADeletedBucketAlthoughTheMapHasNoLeader() {
     isolateFromTheMap();
-    assertResumeFencesADeletedBucket();
+    resumeWithoutBucketDeletion();
+
+    // Without the map, a fix may refuse the lookup with any status.
+    assertThatThrownBy(
+            () -> scheduler.await(cluster.new Client(GATEWAY_NODE_ID).startLookup(findKey(1))))
+        .rootCause()
+        .isInstanceOfSatisfying(
+            IndexException.class,
+            refusal ->
+                assertThat(refusal.getStatus()).isNotEqualTo(IndexStatus.INDEX_STATUS_NO_SUCH_KEY));
+    cluster.view.setMapAvailable(true);
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertOldMapIsRefused();
   }
 
   @ParameterizedTest(name = "isForced={0}")
