@@ -111,6 +111,7 @@ public final class S3Server implements AutoCloseable {
     Gauge.builder("homeward.s3.connections", connectionCount::get)
         .description("Open S3 client connections")
         .register(meters);
+    var delayedRefusalCount = new AtomicInteger();
     var limits =
         new ConnectionGroup.Limits(
             getMaxConnectionCount(settings),
@@ -134,6 +135,7 @@ public final class S3Server implements AutoCloseable {
               scheduler,
               limits,
               connectionCount,
+              delayedRefusalCount,
               maxBufferedBytes / loopCount,
               Runtime.getRuntime().maxMemory() / 8 / loopCount,
               dispatcher));

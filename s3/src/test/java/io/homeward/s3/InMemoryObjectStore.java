@@ -85,8 +85,10 @@ final class InMemoryObjectStore implements ObjectStore {
 
   final Set<RequestKind> refusedKinds = ConcurrentHashMap.newKeySet();
 
-  /** Their small writes are shed before the signature check. */
+  /** Their requests of {@link #shedKinds} are shed before the signature check. */
   final Set<String> shedAccessKeyIds = ConcurrentHashMap.newKeySet();
+
+  volatile Set<RequestKind> shedKinds = Set.of(RequestKind.WRITE);
 
   final AtomicInteger listPartsCallCount = new AtomicInteger();
   final AtomicLong writtenByteCount = new AtomicLong();
@@ -221,7 +223,7 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public boolean tryShedRequest(String accessKeyId, String bucketName, RequestKind kind) {
-    return kind == RequestKind.WRITE && shedAccessKeyIds.contains(accessKeyId);
+    return shedKinds.contains(kind) && shedAccessKeyIds.contains(accessKeyId);
   }
 
   @Override

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OverloadTest {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
@@ -164,6 +165,56 @@ class OverloadTest {
     assertThat(connection.readResponse().assertStatus(200).body()).hasSize(1000);
     assertThat(server.meters.get("homeward.s3.requests").tag("status", "503").timer().count())
         .isEqualTo(3);
+  }
+
+  @Test
+  void shedsRequestsOfEveryMethodAndSendsNoBodyForHead() throws IOException {
+    server.store.shedAccessKeyIds.add("ROOT");
+    server.store.shedKinds = Set.of(RequestKind.values());
+    RawConnection connection = server.connect();
+    connections.add(connection);
+
+    connection.write(
+        Bytes.concat(
+            server.createRequest("HEAD", "/clips/k").encode(),
+            server.createRequest("DELETE", "/clips/k").encode(),
+            server.createRequest("POST", "/clips?delete").setBody("<Delete/>").encode()));
+
+    connection.readResponse(/* skipsBody= */ true).assertStatus(503);
+    connection.readResponse().assertError(503, "SlowDown");
+    connection.readResponse().assertError(503, "SlowDown");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answersEveryRefusalOfOnePassInOrder(boolean isShedBeforeSignature) throws Exception {
+    server.store.putObject("k", new byte[1000]);
+    server.store.refusedKinds.add(RequestKind.WRITE);
+    if (isShedBeforeSignature) {
+      server.store.shedAccessKeyIds.add("ROOT");
+    }
+    byte[] upload = server.createRequest("PUT", "/clips/k").setBody("x").encode();
+    byte[] download = server.createRequest("GET", "/clips/k").encode();
+    for (int i = 0; i < 100; i++) {
+      connections.add(server.connect());
+    }
+    var resumed = new CompletableFuture<Void>();
+    server.loops.getScheduler(0).execute(resumed::join);
+    try {
+      for (int i = 0; i < connections.size(); i++) {
+        connections.get(i).write(i % 2 == 0 ? upload : Bytes.concat(upload, download));
+      }
+    } finally {
+      resumed.complete(null);
+    }
+
+    for (int i = 0; i < connections.size(); i++) {
+      connections.get(i).readResponse().assertError(503, "SlowDown");
+      if (i % 2 == 0) {
+        connections.get(i).write(download);
+      }
+      assertThat(connections.get(i).readResponse().assertStatus(200).body()).hasSize(1000);
+    }
   }
 
   @Test

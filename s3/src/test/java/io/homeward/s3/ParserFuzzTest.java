@@ -298,6 +298,9 @@ class ParserFuzzTest {
 
       @Override
       public void admitDownload() {}
+
+      @Override
+      public void markShed() {}
     };
   }
 

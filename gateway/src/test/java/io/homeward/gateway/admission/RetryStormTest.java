@@ -18,11 +18,7 @@ import org.junit.jupiter.api.Test;
  * uploads/s.
  */
 class RetryStormTest {
-  private static final long REFUSAL_CPU_NANOS = 45_000;
   private static final long UPLOAD_CPU_NANOS = 170_000;
-
-  /** The part of either cost that precedes admission. */
-  private static final long READ_CPU_NANOS = 25_000;
 
   private static final int MAX_CONNECTION_COUNT = 7500;
   private static final int MAX_RETRY_COUNT = 2;
@@ -39,6 +35,13 @@ class RetryStormTest {
       new RequestAdmission(
           loop, random, new SimpleMeterRegistry(), (_, _) -> 0, new SharedWriteLoad());
   private final Queue<Attempt> unsentAttempts = new ArrayDeque<>();
+
+  /** The cost of a refusal after the signature check, as with an access log. */
+  private long refusalCpuNanos = 45_000;
+
+  /** The part of either cost that precedes admission. */
+  private long readCpuNanos = 25_000;
+
   private boolean isReadScheduled;
   private long busyUntilNanos;
   private int busyConnectionCount;
@@ -54,6 +57,14 @@ class RetryStormTest {
   @Test
   @KnownBug(failureMessage = "refusals over 10 s after the spike")
   void recoversWithinTenSecondsOfASpikeBeyondItsRefusalRate() {
+    checkSpike(15_000);
+  }
+
+  @Test
+  void recoversWithinTenSecondsOfThatSpikeWithRefusalsBeforeTheSignatureCheck() {
+    refusalCpuNanos = 24_000;
+    readCpuNanos = 13_000;
+
     checkSpike(15_000);
   }
 
@@ -108,7 +119,7 @@ class RetryStormTest {
 
   private void serveAttempt(Attempt attempt) {
     busyConnectionCount++;
-    chargeCpu(READ_CPU_NANOS);
+    chargeCpu(readCpuNanos);
     admission
         .admitRequest("key", "sin", RequestKind.WRITE)
         .whenComplete(
@@ -117,7 +128,7 @@ class RetryStormTest {
                 refuseAttempt(attempt);
                 return;
               }
-              chargeCpu(UPLOAD_CPU_NANOS - READ_CPU_NANOS);
+              chargeCpu(UPLOAD_CPU_NANOS - readCpuNanos);
               loop.schedule(
                   UPLOAD_LATENCY,
                   () -> {
@@ -129,7 +140,7 @@ class RetryStormTest {
   }
 
   private void refuseAttempt(Attempt attempt) {
-    chargeCpu(REFUSAL_CPU_NANOS - READ_CPU_NANOS);
+    chargeCpu(refusalCpuNanos - readCpuNanos);
     busyConnectionCount--;
     refusalCount++;
     if (attempt.retryIndex() < MAX_RETRY_COUNT) {

@@ -35,6 +35,9 @@ final class RequestAdmitter {
                 context.request().bucketName(),
                 context.request().key(),
                 classifyRequest(operation, context.request()));
+    if (admission.isCompletedExceptionally()) {
+      context.body().markShed();
+    }
     boolean isQueued = !admission.isDone();
     return admission.thenCompose(
         permit ->

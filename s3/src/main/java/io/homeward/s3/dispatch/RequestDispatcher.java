@@ -110,17 +110,15 @@ public final class RequestDispatcher implements RequestHandler {
 
   @Override
   public byte @Nullable [] shedRequest(HttpRequest httpRequest) {
-    HttpMethod method = httpRequest.method();
-    // The encoded response has a body, and no CORS headers.
-    if (!(method.equals(HttpMethod.PUT) || method.equals(HttpMethod.GET))
-        || httpRequest.headers().contains(HttpHeaderNames.ORIGIN)) {
+    // The encoded response has no CORS headers.
+    if (httpRequest.headers().contains(HttpHeaderNames.ORIGIN)) {
       return null;
     }
     try {
       S3Request request = S3Request.parse(httpRequest, domains);
       Operation operation = Operation.select(request);
       return RequestAdmitter.tryShedRequest(store, operation, request)
-          ? finisher.finishShedRequest(operation)
+          ? finisher.finishShedRequest(operation, request.method().equals(HttpMethod.HEAD))
           : null;
     } catch (S3Exception _) {
       // The handling of the request reports it.

@@ -61,6 +61,7 @@ public final class ConnectionGroup {
   private final AtomicInteger largeResponseCount = new AtomicInteger();
   private final long maxGatheredReadCount;
   private final RequestHandler handler;
+  private final RefusalPacer refusalPacer;
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private @Nullable Cancellable timeoutTimer;
@@ -72,6 +73,7 @@ public final class ConnectionGroup {
       EventLoopScheduler scheduler,
       Limits limits,
       AtomicInteger totalConnectionCount,
+      AtomicInteger delayedRefusalCount,
       long maxBufferedBytes,
       long maxHeapBytes,
       RequestHandler handler) {
@@ -84,6 +86,7 @@ public final class ConnectionGroup {
     documentBudget = new EvictingBudget(Math.min(maxHeapBytes, maxBufferedBytes));
     maxGatheredReadCount = maxBufferedBytes / GATHERED_READ_BYTES;
     this.handler = handler;
+    refusalPacer = new RefusalPacer(scheduler, delayedRefusalCount);
   }
 
   /** Starts to serve {@code channel}, which belongs to this group's loop. */
@@ -226,6 +229,10 @@ public final class ConnectionGroup {
 
   RequestHandler getHandler() {
     return handler;
+  }
+
+  RefusalPacer getRefusalPacer() {
+    return refusalPacer;
   }
 
   boolean isDraining() {

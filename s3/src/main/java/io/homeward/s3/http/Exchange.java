@@ -59,6 +59,7 @@ final class Exchange implements RequestBody {
   private boolean isResponseSent;
   private boolean isKeepAlive;
   private boolean isDownloadAdmitted;
+  private boolean isShed;
   private long receivedBytes;
 
   /** The time since the client last made the progress that the exchange waits for. */
@@ -165,6 +166,11 @@ final class Exchange implements RequestBody {
     }
     group.getResponseBudget().add(FIRST_READ_BYTES);
     isDownloadAdmitted = true;
+  }
+
+  @Override
+  public void markShed() {
+    isShed = true;
   }
 
   boolean canAccept(HttpObject message) {
@@ -278,6 +284,15 @@ final class Exchange implements RequestBody {
             ? handlerResponse
             : group.getHandler().refuse(S3Exception.from(Objects.requireNonNull(failure)));
     bodyOutcome.complete(null);
+    if (isShed) {
+      group.getRefusalPacer().sendRefusal(() -> sendResponse(response));
+      connection.processQueue();
+    } else {
+      sendResponse(response);
+    }
+  }
+
+  private void sendResponse(S3Response response) {
     if (!channel.isActive()) {
       response.discard();
       return;

@@ -124,6 +124,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
    * another loop. See journal/decisions/overload-queues.md.
    */
   private boolean tryShedRequest(HttpRequest request) {
+    if (hasUnsentRefusal) {
+      // The connection may move to another loop for this request.
+      channel.flush();
+    }
     // A client that reads no response gets an exchange, which pauses its socket.
     boolean isIdle = exchange == null && queue.isEmpty() && !isMoving && !hasUnsentRefusal;
     if (!isIdle
@@ -144,9 +148,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel
         .pipeline()
         .context(decoder)
-        .writeAndFlush(channel.alloc().directBuffer(response.length).writeBytes(response))
+        .write(channel.alloc().directBuffer(response.length).writeBytes(response))
         .addListener(_ -> hasUnsentRefusal = false);
+    group.getRefusalPacer().sendRefusal(this::flushRefusal);
     return true;
+  }
+
+  /** A connection that has left this loop has sent its refusal before. */
+  private void flushRefusal() {
+    if (group.getScheduler().isCurrentThread() && !isMoving) {
+      channel.flush();
+    }
   }
 
   @Override

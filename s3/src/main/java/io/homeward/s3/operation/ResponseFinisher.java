@@ -128,17 +128,18 @@ public final class ResponseFinisher {
    * Counts a request that is shed, and returns its encoded response, which is valid until the next
    * call. Only the first of each second is built and logged.
    */
-  public byte[] finishShedRequest(Operation operation) {
+  public byte[] finishShedRequest(Operation operation, boolean isHeadRequest) {
     updateDate();
     if (overloadRefusal == null) {
       var trace = startTrace(null, null);
       trace.setOperation(operation);
       S3Response response = finish(trace, null, ObjectStoreException.createOverloadRefusal());
       overloadRefusal = new EncodedResponse(response, trace.getRequestId());
-      return overloadRefusal.getBytes(trace.getRequestId());
+      return overloadRefusal.getBytes(trace.getRequestId(), isHeadRequest);
     }
     getTimer(operation, S3Error.SLOW_DOWN.getStatus()).record(Duration.ZERO);
-    return overloadRefusal.getBytes(RequestTrace.formatRequestId(RequestTrace.createRequestId()));
+    return overloadRefusal.getBytes(
+        RequestTrace.formatRequestId(RequestTrace.createRequestId()), isHeadRequest);
   }
 
   private static S3Response createErrorResponse(

@@ -55,4 +55,7 @@ public interface RequestBody {
 
   /** Throws SlowDown if slow clients hold too much memory to start another large response. */
   void admitDownload();
+
+  /** Records that admission has refused the request on arrival, so that its answer may be paced. */
+  void markShed();
 }
