@@ -13,5 +13,8 @@ version with that hash, among the key's newest 32. The hash leaves the index wit
 
 **Tests.** `CompletionRecordSimulationTest.answersARepeatedCompletionAfterAPlannedFailover`, which was an expected failure, and `answersOnlyTheSameCompletionOfANoncurrentVersionAfterAMove`.
 
+**This fix caused a bug,** which an independent test by a model showed: after a forced failover, the repetition succeeded although the part's bytes were only in the dead home, so the client
+could delete its file. It now gets 503 while any part is awaited, also after a planned failover, until the copy has arrived. `refusesARepeatedCompletionUntilItsBytesHaveLeftTheFormerHome` shows it.
+
 **The simulation's check of events** then expected a second event for such a repetition, since it recognized one only within a shard. It now identifies a completion
 by its bucket, key, upload id and version. A second event would still count as invented.

@@ -10,6 +10,10 @@
 that version. `lost-writes` calls it `SUPERSEDED`. The shard's leader deletes the tombstones after `resync` or `standby remove`.
 So does [an expiry](expiry-let-recover-revive-keys.md).
 
-**Cost.** 33 bytes for each such delete until then. The hash can confirm a guess at an erased name meanwhile, which the frozen former primary may still have in full. A failover below feature version 5 has no tombstones.
+**Cost.** 33 bytes for each such delete until then. The hash can confirm a guess at an erased name meanwhile, which the frozen former primary may still have in full.
+
+**After a failover by 0.4.0** there were no tombstones even at feature version 5, as another independent test by a model showed for 10 of 10 keys. The rise now marks such a former primary, and deletes leave
+tombstones from then on (`RestoreBeforeUpgradeSimulationTest.recoversNoKeyThatIsDeletedAfterTheRise`). A delete before the rise has left no trace, so no fix exists for it. Calling every absent key `UNKNOWN`
+would also keep all lost uploads from being recovered.
 
 **Tests.** `FailoverHistorySimulationTest.recoversNoKeyThatAClientHasDeletedSince`, `VersionImportsTest.recoversNoVersionThatAClientHasDeletedByItsId`.

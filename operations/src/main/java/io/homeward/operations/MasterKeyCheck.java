@@ -18,15 +18,32 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
-/**
- * Finds the rows whose master key no gateway has, for {@code fsck} and failovers. Its calls block.
- */
+/** Finds the rows whose master key is missing, for {@code fsck} and failovers. Its calls block. */
 record MasterKeyCheck(OperationsContext context) {
   /**
    * Returns the keys of all gateways that answer. It is empty if none does, or before version 5.
    */
   Optional<MasterKeyIds> findLoadedKeys() {
+    return findKeys(states -> states.stream().flatMap(state -> state.getLoadedIdsList().stream()));
+  }
+
+  /** Returns the keys that every gateway has, and would load again at a restart. */
+  static Stream<String> streamRetainedIds(List<MasterKeyState> states) {
+    return states.getFirst().getLoadedIdsList().stream()
+        .filter(
+            id ->
+                states.stream()
+                    .allMatch(
+                        state ->
+                            state.getLoadedIdsList().contains(id)
+                                && !state.getLostIdsList().contains(id)));
+  }
+
+  private Optional<MasterKeyIds> findKeys(
+      Function<List<MasterKeyState>, Stream<String>> selectIds) {
     if (context.getSnapshot().featureVersion() < FeatureVersion.V5) {
       return Optional.empty();
     }
@@ -37,11 +54,7 @@ record MasterKeyCheck(OperationsContext context) {
         : Optional.of(
             MasterKeyIds.newBuilder()
                 .addAllIds(
-                    states.stream()
-                        .flatMap(state -> state.getLoadedIdsList().stream())
-                        .distinct()
-                        .map(HexFormat::fromHexDigitsToLong)
-                        .toList())
+                    selectIds.apply(states).distinct().map(HexFormat::fromHexDigitsToLong).toList())
                 .build());
   }
 
@@ -62,15 +75,15 @@ record MasterKeyCheck(OperationsContext context) {
 
   /** Scans the versions and parts of all buckets and standbys. */
   FsckReport addFindings(FsckReport report) {
-    Optional<MasterKeyIds> loadedKeys = findLoadedKeys();
-    if (loadedKeys.isEmpty()) {
+    Optional<MasterKeyIds> retainedKeys = findKeys(MasterKeyCheck::streamRetainedIds);
+    if (retainedKeys.isEmpty()) {
       return report;
     }
     Multiset<Long> bucketIds = HashMultiset.create();
     Map<String, CompletableFuture<Void>> scansByName = new TreeMap<>();
     for (Shard shard : context.getSnapshot().getShards()) {
       String name = "shard " + shard.getId();
-      var request = FindKeysRequest.newBuilder().setLoadedMasterKeys(loadedKeys.get());
+      var request = FindKeysRequest.newBuilder().setLoadedMasterKeys(retainedKeys.get());
       if (!report.unreachable().contains(name)) {
         scansByName.put(
             name,
@@ -95,9 +108,9 @@ record MasterKeyCheck(OperationsContext context) {
 
   private static String describeCopy(Bucket copy, int count) {
     return copy.getSettings().getIsStandby()
-        ? "unreadable: %d versions in the standby of %s need a master key that no gateway has; restore the key, or remove the standby and add it again"
+        ? "unreadable: %d versions in the standby of %s need a master key that a gateway or its key file lacks; restore the key, or remove the standby and add it again"
             .formatted(count, copy.getName())
-        : "unreadable: %d versions or uploads of %s need a master key that no gateway has; restore the key. `homeward lost-keys` lists them"
+        : "unreadable: %d versions or uploads of %s need a master key that a gateway or its key file lacks; restore the key. If no gateway has it, `homeward lost-keys` lists them"
             .formatted(count, copy.getName());
   }
 }

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param unrecordedExtentCount those of them with a defective replica on a running node, whose rows
  *     show no loss yet
  * @param danglingObjectCount objects that refer to an extent without a row, or to a released range,
- *     or that need a master key which no gateway has
+ *     or that need a master key which a gateway or its key file lacks
  * @param underReplicatedExtentCount other extents with a replica that is absent, short, corrupt or
  *     on a node that is down
  * @param concentratedPlacementCount home extents and groups that would not survive the loss of one

@@ -36,30 +36,38 @@ final class MasterKeyFile {
   CompletableFuture<MasterKeyState> describeKeys() {
     return path.map(
             file ->
-                CompletableFuture.supplyAsync(() -> findFault(file), Thread::startVirtualThread)
+                CompletableFuture.supplyAsync(() -> inspectFile(file), Thread::startVirtualThread)
                     .completeOnTimeout(
-                        "reading %s takes over 2 s".formatted(file), 2, TimeUnit.SECONDS))
-        .orElseGet(() -> CompletableFuture.completedFuture(""))
+                        describeUnusableFile("reading %s takes over 2 s".formatted(file)),
+                        2,
+                        TimeUnit.SECONDS))
+        .orElseGet(() -> CompletableFuture.completedFuture(MasterKeyState.newBuilder()))
         .thenApply(
-            fault ->
-                MasterKeyState.newBuilder()
+            state ->
+                state
                     .addAllLoadedIds(keys.listIds())
                     .addAllMissingIds(keys.listMissingIds())
-                    .setFileFault(fault)
                     .build());
   }
 
-  /** Returns an empty string if {@code file} still has every loaded key. */
-  private String findFault(Path file) {
+  /** Sets no field if {@code file} still has every loaded key. */
+  private MasterKeyState.Builder inspectFile(Path file) {
     try {
       List<String> lostIds = new ArrayList<>(keys.listIds());
       lostIds.removeAll(MasterKeys.read(file).listIds());
-      return lostIds.isEmpty() ? "" : "%s no longer has the keys %s".formatted(file, lostIds);
+      return MasterKeyState.newBuilder()
+          .addAllLostIds(lostIds)
+          .setFileFault(
+              lostIds.isEmpty() ? "" : "%s no longer has the keys %s".formatted(file, lostIds));
     } catch (IOException e) {
-      return "cannot read %s (%s)".formatted(file, e);
+      return describeUnusableFile("cannot read %s (%s)".formatted(file, e));
     } catch (IllegalArgumentException e) {
-      return String.valueOf(e.getMessage());
+      return describeUnusableFile(String.valueOf(e.getMessage()));
     }
+  }
+
+  private MasterKeyState.Builder describeUnusableFile(String fault) {
+    return MasterKeyState.newBuilder().addAllLostIds(keys.listIds()).setFileFault(fault);
   }
 
   private static MasterKeys loadKeys(NodeConfig config) {

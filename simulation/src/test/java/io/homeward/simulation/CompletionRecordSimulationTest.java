@@ -17,6 +17,7 @@ import io.homeward.protocol.object.ObjectMetadata;
 import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
+import io.homeward.storage.StorageMethods;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,6 +90,28 @@ class CompletionRecordSimulationTest {
                     failure != null && CheckedClient.hasReason(failure, Reason.NO_SUCH_UPLOAD)));
     assertThat(isNoSuchUpload).as("NoSuchUpload for the repeated completion").isFalse();
     assertThat(repeat.join().getMd5()).isEqualTo(completedObject.getMd5());
+  }
+
+  @Test
+  void refusesARepeatedCompletionUntilItsBytesHaveLeftTheFormerHome() {
+    cluster.invariants.isBucketMoving = true;
+    cluster.dropRules.add(
+        message -> message.isRequest() && message.methodName().equals(StorageMethods.READ.name()));
+    cluster.await(operator.addStandby("fra"));
+    cluster.timeline.runFor(Duration.ofSeconds(20));
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    operator.forceFailover();
+    CheckedClient client = operator.connect("fra");
+
+    assertThatThrownBy(
+            () ->
+                cluster.await(
+                    client.getStore().completeUpload(client.createAccess(), KEY, completion)))
+        .matches(failure -> CheckedClient.hasReason(failure, Reason.UNAVAILABLE));
+
+    cluster.dropRules.clear();
+    cluster.timeline.runFor(Duration.ofMinutes(2));
+    assertThat(cluster.await(completeUpload()).getMd5()).isEqualTo(completedObject.getMd5());
   }
 
   @Test

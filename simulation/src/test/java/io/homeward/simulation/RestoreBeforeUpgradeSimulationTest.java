@@ -105,6 +105,24 @@ class RestoreBeforeUpgradeSimulationTest extends RestoreScenario {
     assertThat(Standbys.hasStandby(operator.getPrimary())).isFalse();
   }
 
+  @Test
+  void recoversNoKeyThatIsDeletedAfterTheRise() {
+    addStandby("fra");
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    await(operator.putObject("sin", "deleted"));
+    await(operator.putObject("sin", "lost"));
+    operator.forceFailover();
+    cluster.dropRules.clear();
+    raiseVersion();
+    cluster.timeline.runFor(Duration.ofSeconds(20));
+
+    await(operator.putObject("fra", "deleted"));
+    await(operator.connect("fra").deleteObject("deleted"));
+
+    assertThat(await(operator.readLostWrites(operator.getProcess("fra"), /* recovers= */ true)))
+        .containsExactlyInAnyOrder("deleted SUPERSEDED", "lost RECOVERED");
+  }
+
   private void assertRecovery(List<String> lostKeys) {
     int keptCount = listNumbers().size();
     cluster.waitUntil(

@@ -38,6 +38,8 @@ record UnrecordedFailover(Bucket bucket, BucketCopy primary, List<BucketCopy> fo
       settings.getStandbyBuilder().getAbandonmentBuilder().clearIsOutdated();
     } else if (Standbys.hasStandby(bucket) && !settings.getStandby().hasAbandonment()) {
       settings.getStandbyBuilder().setNeedsComparison(true);
+    } else if (settings.getStandby().hasAbandonment()) {
+      settings.getStandbyBuilder().getAbandonmentBuilder().setHasLateTombstones(true);
     }
     settings.setFailoverGeneration(bucket.getSettings().getGeneration());
   }
@@ -70,6 +72,7 @@ record UnrecordedFailover(Bucket bucket, BucketCopy primary, List<BucketCopy> fo
           .setAbandonment(
               Abandonment.newBuilder()
                   .setHasDisjointNumbers(differences.conflictCount() == 0)
+                  .setHasLateTombstones(true)
                   .setIsOutdated(!mayHaveLostCommits));
     } else {
       StandbyService.attachStandby(settings, map);

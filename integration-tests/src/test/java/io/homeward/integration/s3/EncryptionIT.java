@@ -297,7 +297,8 @@ class EncryptionIT {
     // Then no gateway has the new key, and only the failed read shows that it exists.
     CLUSTER.restart(gateway);
     waitForKeyWarning(".* is missing on .*usw-4.*");
-    assertThat(CLUSTER.run("fsck").output()).contains("2 versions or uploads of " + BUCKET);
+    // The other gateways also lack the old key, whose object is not lost.
+    assertThat(CLUSTER.run("fsck").output()).contains("3 versions or uploads of " + BUCKET);
     assertThat(CLUSTER.run("lost-keys").output().lines())
         .allMatch(line -> line.contains("may_recover"))
         .anyMatch(line -> line.contains("\"new\""))

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.consensus.store.Keys;
+import io.homeward.protocol.cluster.Abandonment;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.DeleteObject;
@@ -118,9 +119,10 @@ public final class DeletionTombstones {
     }
   }
 
-  /** Only an abandonment of feature version 5 has that field. */
+  /** Both fields are set only from feature version 5 on. */
   static boolean needsTombstones(BucketSettings settings) {
-    return settings.getStandby().getAbandonment().getHasDisjointNumbers();
+    Abandonment abandonment = settings.getStandby().getAbandonment();
+    return abandonment.getHasDisjointNumbers() || abandonment.getHasLateTombstones();
   }
 
   private static byte[] createPrefix(long bucketId, long failoverGeneration) {

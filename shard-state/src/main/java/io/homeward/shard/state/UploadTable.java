@@ -89,7 +89,7 @@ public final class UploadTable {
       KeyValueBatch batch, WriteTime time, long bucketId, CompleteUpload complete) {
     UploadCompletion completion = complete.getCompletion();
     if (precedesFailover(batch, bucketId, completion.getUploadId())) {
-      return repeatFromVersion(KeyRows.read(batch, bucketId, complete.getKey()), completion);
+      return repeatFromVersion(batch, KeyRows.read(batch, bucketId, complete.getKey()), completion);
     }
     UploadRow upload = getUpload(batch, bucketId, complete.getKey(), completion.getUploadId());
     ByteString partsDigest = PartAssembly.digestPartList(completion);
@@ -150,17 +150,31 @@ public final class UploadTable {
   }
 
   /** A standby gets the versions, but not the records of their uploads. */
-  private static CommandResult repeatFromVersion(KeyRows key, UploadCompletion completion) {
+  private static CommandResult repeatFromVersion(
+      KeyValueReader store, KeyRows key, UploadCompletion completion) {
     long hash = hashCompletion(completion.getUploadId(), PartAssembly.digestPartList(completion));
     ObjectRow row = key.findNewest();
     for (int count = 0; row != null && count < MAX_SEARCHED_VERSION_COUNT; count++) {
       if (row.getCompletionHash() == hash) {
         PartAssembly.checkExpectedValues(completion, row.getInfo());
+        checkPartsArrived(store, row);
         return CommandResult.newBuilder().setCompletedObject(removeHeaders(row.getInfo())).build();
       }
       row = key.findPredecessor(row);
     }
     throw createNoSuchUpload();
+  }
+
+  /** The former primary may be lost, and a success would let the client delete the last copy. */
+  private static void checkPartsArrived(KeyValueReader store, ObjectRow row) {
+    for (int index = 0; index < row.getSegmentCount(); index++) {
+      SegmentRow part = ObjectTable.getSegment(store, row, index);
+      if (!part.hasPart() || part.getAwaitedNumber() != 0) {
+        throw new IndexException(
+            IndexStatus.INDEX_STATUS_NOT_DURABLE,
+            "The upload was completed before a failover, but its bytes have not left the former home");
+      }
+    }
   }
 
   /** The result is stored, so this function must never change. It is not 0. */
