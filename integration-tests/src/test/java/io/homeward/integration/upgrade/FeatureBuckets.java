@@ -16,30 +16,38 @@ import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 
 /**
  * Two buckets with a webhook and a standby in each other's home, so that each release is the source
- * of the other's standby. The webhook refuses events until {@link #acceptEvents}.
+ * of the other's standby. With one home they have no standby. The webhook refuses events until
+ * {@link #acceptEvents}.
  */
 final class FeatureBuckets implements AutoCloseable {
   static final String VERSIONED_BUCKET = "versions";
   private static final List<String> BUCKETS = List.of(BUCKET, VERSIONED_BUCKET);
 
   private final TestCluster cluster;
+  private final String secondHome;
+  private final List<String> bucketsWithStandby;
   private final EventReceiver receiver = new EventReceiver();
 
-  FeatureBuckets(TestCluster cluster) throws IOException {
+  FeatureBuckets(TestCluster cluster, boolean hasTwoHomes) throws IOException {
     this.cluster = cluster;
+    secondHome = hasTwoHomes ? "usw" : "sin";
+    bucketsWithStandby = hasTwoHomes ? BUCKETS : List.of();
   }
 
   void configureBuckets() {
     S3Client client = cluster.getClient("usw");
     client.createBucket(
         r ->
-            r.bucket(VERSIONED_BUCKET).createBucketConfiguration(c -> c.locationConstraint("usw")));
+            r.bucket(VERSIONED_BUCKET)
+                .createBucketConfiguration(c -> c.locationConstraint(secondHome)));
     client.putBucketVersioning(
         r ->
             r.bucket(VERSIONED_BUCKET)
                 .versioningConfiguration(c -> c.status(BucketVersioningStatus.ENABLED)));
-    cluster.run("bucket", "standby", "add", BUCKET, "--region=usw").assertSuccess();
-    cluster.run("bucket", "standby", "add", VERSIONED_BUCKET, "--region=sin").assertSuccess();
+    for (String bucket : bucketsWithStandby) {
+      String region = bucket.equals(BUCKET) ? "usw" : "sin";
+      cluster.run("bucket", "standby", "add", bucket, "--region=" + region).assertSuccess();
+    }
     refuseEvents();
     BUCKETS.forEach(bucket -> receiver.subscribe(cluster, bucket, "receiver"));
   }
@@ -54,13 +62,13 @@ final class FeatureBuckets implements AutoCloseable {
 
   void failOverBuckets() {
     waitForStandbys();
-    BUCKETS.forEach(bucket -> cluster.run("bucket", "failover", bucket).assertSuccess());
+    bucketsWithStandby.forEach(bucket -> cluster.run("bucket", "failover", bucket).assertSuccess());
   }
 
   /** Waits until each standby has the rows that its primary had at this call. */
   void waitForStandbys() {
     Instant start = Instant.now();
-    for (String bucket : BUCKETS) {
+    for (String bucket : bucketsWithStandby) {
       waitUntil(
           "the standby of bucket=%s to catch up".formatted(bucket),
           () -> {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,14 +49,7 @@ class RollingUpgradeIT {
 
   @RegisterExtension
   final TestCluster cluster =
-      new TestCluster(
-          "--regions=sin,usw",
-          "--home-nodes=5",
-          "--nodes-per-region=5",
-          "--index-regions=usw",
-          "--set=encryption.master_key_file=../../master.key",
-          "--set=extents.grace_period=5s",
-          "--set=consensus.snapshot_interval_bytes=64KiB") {
+      new TestCluster(listDevOptions()) {
         @Override
         protected void prepareDirectory(Path directory) throws IOException, InterruptedException {
           oldRelease = Release.buildPrevious();
@@ -73,10 +67,27 @@ class RollingUpgradeIT {
 
   private final Map<String, byte[]> expectedObjects = new TreeMap<>();
 
+  boolean hasTwoHomes() {
+    return true;
+  }
+
+  private String[] listDevOptions() {
+    return Stream.concat(
+            Stream.of(
+                "--regions=sin,usw",
+                "--home-nodes=5",
+                "--nodes-per-region=5",
+                "--set=encryption.master_key_file=../../master.key",
+                "--set=extents.grace_period=5s",
+                "--set=consensus.snapshot_interval_bytes=64KiB"),
+            hasTwoHomes() ? Stream.of("--index-regions=usw") : Stream.empty())
+        .toArray(String[]::new);
+  }
+
   @Test
   @Timeout(value = 20, unit = TimeUnit.MINUTES)
   void upgradesUnderLoadAndThenRefusesTheOldRelease() throws IOException {
-    features = new FeatureBuckets(cluster);
+    features = new FeatureBuckets(cluster, hasTwoHomes());
     features.configureBuckets();
     cluster.getClient("sin").createBucket(r -> r.bucket(PLAIN_BUCKET));
     writeAndReadAtEveryGateway("old");
