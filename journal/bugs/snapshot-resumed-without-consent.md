@@ -30,6 +30,17 @@ A new log continues from the highest number, so a disk that returns after an emp
 the snapshot's time, so only a witness or consent at every resume can tell. The expected failures in `LateWitnessTest` and `RegionDiscoveryTest` show that case.
 A node with one disk that does not run under the supplied unit has no second device, unless `CACHE_DIRECTORY` names one. A snapshot from the node's last 2 s has its latest generation.
 
+**An original disk that returns on its old machine,** after a migration, is the same case. Take a cluster of one region, and two runs:
+
+1. All nodes stop, and their disks are copied to new machines, which take writes. Those stop, and the old machines start.
+2. All nodes stop, and start again.
+
+The copies never write to the old machines, so each node reads the same bytes and gets the same messages in both, and the second must resume unaided. A counter elsewhere is a witness, which exists already.
+Invalidating the original needs a command on the old machine, which is `shard mark-restored`. `SnapshotDetectionTest` has the expected failure.
+
+If one or two current voters take part, their longer log wins. A write is lost then only if both lacked it, and no witness answers. Counting a voter as old if the best log names an identity that its own log lacks would
+cover that. It was not built, because a power cut during a resume's election leaves four such voters, and would then need consent.
+
 **Cost.** One small unsynced file per directory every 2 s while the log changes. Moving three stopped nodes to new volumes at once needs consent, as a file copy does.
 The unit file has a new line. Like the marker, the fields are written at every feature version, and release 0.4.0 keeps them unchanged.
 

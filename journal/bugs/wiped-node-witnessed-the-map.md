@@ -16,5 +16,9 @@ can give it the restored map.
 
 **Cost.** One file per node, and one heartbeat field.
 
-**Limit.** A copy from before feature version 3 still accepts a wiped witness, for its shards too. It must resume after a
-power cut beside nodes of 0.2.0, which keep no such record.
+**Data from before feature version 3** at first accepted a wiped witness, because it had to resume beside nodes of 0.2.0, which keep no such record. Those now upgrade with a stop, so the rule applies
+at every version (`LateWitnessTest.aWipedNodeDoesNotCountBelowFeatureVersion3`). The first start of such data therefore needs all remote nodes, or consent.
+
+**The fixture `format-3.tar.gz`** predates this fix and `MapResume.kept_version`; both are in release 0.3.0. No node in it has the record, so its map waits if one remote node is absent.
+Its recorded resume has `kept_version` 0, so a wiped node reports the initial map's version 1 as lost. Neither is a bug for a released format, and `format-3-release.tar.gz` shows neither.
+This was concluded from the archive's files and the order of the commits.

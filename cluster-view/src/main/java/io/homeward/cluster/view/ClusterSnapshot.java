@@ -166,13 +166,11 @@ public final class ClusterSnapshot implements PeerDirectory {
 
   /**
    * A new or wiped node is not among {@code informedNodes}, so its answer counts only if no node of
-   * another region is left to wait for. Data from before feature version 3 does not record whether
-   * a node is informed.
+   * another region is left to wait for.
    */
   public boolean areWitnessesSufficient(
       String region, List<Node> answeredNodes, List<Node> informedNodes) {
-    return areWitnessesSufficient(
-            region, featureVersion() >= FeatureVersion.V3 ? informedNodes : answeredNodes)
+    return areWitnessesSufficient(region, informedNodes)
         || nodes.stream()
             .allMatch(
                 node ->

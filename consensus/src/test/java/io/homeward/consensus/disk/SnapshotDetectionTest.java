@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.homeward.consensus.ConsensusSettings;
+import io.homeward.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +44,23 @@ class SnapshotDetectionTest {
 
     assertThat(reopenAndDetectCopy()).isTrue();
     assertThat(reopenAndDetectCopy()).as("after a restart").isTrue();
+  }
+
+  /** The old machine's files equal those after a power cut at the time of the migration. */
+  @Test
+  @KnownBug(failureMessage = "detects the original on its old machine")
+  void detectsAnOriginalThatReturnsAfterItsCopyHasRunOnAnotherMachine() throws IOException {
+    Path original = directory;
+    Path originalGenerationFile = generationFile;
+    directory = root.resolve("copy");
+    generationFile = Files.createDirectory(root.resolve("other-machine")).resolve("generation");
+    DiskCopies.copyTree(original, directory);
+    assertThat(reopenAndDetectCopy()).isTrue();
+
+    directory = original;
+    generationFile = originalGenerationFile;
+
+    assertThat(reopenAndDetectCopy()).as("detects the original on its old machine").isTrue();
   }
 
   @Test

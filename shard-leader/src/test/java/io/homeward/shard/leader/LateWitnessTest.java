@@ -145,7 +145,6 @@ class LateWitnessTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "resumes with a wiped witness")
   void aWipedNodeDoesNotCountBelowFeatureVersion3() throws IOException {
     stopHomeAndWitness();
     cluster.view.update(map -> map.setFeatureVersion(FeatureVersion.V2));
