@@ -9,7 +9,13 @@
 **Fix.** From feature version 5, a multipart version has a hash of its upload's id and list of parts. A completion of an upload from before the last failover is answered from the
 version with that hash, among the key's newest 32. The hash leaves the index with its version, so an erasure needs no further step.
 
-**Cost.** 9 bytes per multipart version, and one more row read per completion. The repetition still gets `NoSuchUpload` once that version is destroyed, or if it was completed below feature version 5.
+**Cost.** 9 bytes per multipart version, and one more row read per completion. The repetition still gets `NoSuchUpload` once that version is destroyed.
+
+**Completions from before feature version 5.** After the rise, each leader's scan of the uploads adds the hash to their versions, with one small command per recorded completion, at most 256 every 250 ms.
+The change reaches the standby like one of tags. `OldCompletionSimulationTest` fails without that.
+
+It remains open if the failover precedes that scan, which the same class shows as an expected failure. A row of version 4 has nothing that names its upload, and no field may be added beside 0.4.0.
+Matching by the parts' digests was rejected on paper: it would acknowledge an upload that was never completed, if another with equal parts was. The test has such a pair.
 
 **Tests.** `CompletionRecordSimulationTest.answersARepeatedCompletionAfterAPlannedFailover`, which was an expected failure, and `answersOnlyTheSameCompletionOfANoncurrentVersionAfterAMove`.
 

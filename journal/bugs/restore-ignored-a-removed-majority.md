@@ -12,6 +12,6 @@ and succeeds if there is none. It still leaves a node that was not restored alon
 
 A warning alone left the loss one documented command away, so `force-resume` now refuses while most of the voters in a waiting group's logs are removed and not imported.
 An import records its sources' node ids in `imported-nodes/`, even if it finds nothing later, and the node reports them. `--without-import` is for backups that are gone.
-If no restored voter is left, no log names the removed ones, and nothing is refused.
+If no restored voter is left, all logs are empty, [which is refused too](shards-without-a-log-never-resumed.md).
 
 **Test.** `ImportedReplicaTest.aRestoredVoterTakesTheCommitsThatOnlyRemovedVotersHave`, `RemovedVotersTest` and `IndexImportTest.recordsASourceWithoutALaterReplica`.

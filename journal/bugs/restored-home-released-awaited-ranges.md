@@ -11,6 +11,7 @@ The objects written since the backup became unreadable, although their rows and 
 the replicas lack, since restored ones would all count as short after such a seal.
 
 **Cost.** One scan of the awaited rows for each such session. While a home that may await bytes is silent and not removed, those sessions' extents stay open.
-The kept ranges have no owner, so they stay allocated, like the bytes of any lost row. Only a shard that has itself had a forced resume asks.
+The kept ranges have no owner, so they stay allocated, like the bytes of any lost row.
+[Two further cases](awaited-bytes-released-after-a-rollback.md) needed another fix.
 
 **Test.** `AwaitedBytesSimulationTest.keepsAwaitedBytesThatFollowTheFormerHomesLastCommitInAnExtent`.

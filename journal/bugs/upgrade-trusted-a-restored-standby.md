@@ -29,6 +29,6 @@ copy, as at version 5, discards what clients have written to the empty primary s
 
 **Cost.** One scan of both copies for each bucket that has failed over, two at a time, which starts again with a new leader of the map. Its duration was not measured.
 Until `recover`, an emptied bucket still answers `NoSuchKey`. Nothing records what clients deleted before the rise, so `recover` can revive such objects.
-A restored copy in the primary's own region, after a move there and back, cannot become a standby, and is purged.
+This applies only if 0.4.0 ran the restore: [this release suspends the bucket](restore-at-version-4-emptied-the-bucket.md).
 
 **Test.** `RestoreBeforeUpgradeSimulationTest`.

@@ -42,5 +42,4 @@ An independent test by a model found three in the first version. `RestoredCopies
 ## Not covered
 
 - An intact standby that is still being seeded outranks an older complete one, which is only frozen.
-- [A restore below feature version 5](../bugs/upgrade-trusted-a-restored-standby.md) whose former copy is in the primary's own region.
-- A former primary that was frozen at the backup, and resynced since, releases the replaced bytes that it held.
+- [A restore by release 0.4.0](../bugs/upgrade-trusted-a-restored-standby.md), which purges a former copy at once.

@@ -2,6 +2,9 @@ package io.homeward.consensus;
 
 /** The failure of an operation on a {@link ReplicatedGroup}. */
 public final class ConsensusException extends RuntimeException {
+  /** Ends the refusal of a forced resume whose replicas are all empty. */
+  public static final String NO_LOG = "no replica that answered has a log";
+
   /** Why the operation failed. */
   public enum Reason {
     /** This replica does not lead. The operation had no effect; retry at the leader. */

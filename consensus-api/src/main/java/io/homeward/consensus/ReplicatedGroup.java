@@ -141,6 +141,14 @@ public interface ReplicatedGroup<C extends MessageLite, R> {
    */
   CompletableFuture<Void> forceResume();
 
+  /**
+   * Like {@link #forceResume}, but if all voters answer and none has a log, the group starts empty.
+   * <b>All its commits are then lost.</b>
+   */
+  default CompletableFuture<Void> forceResumeOrRecreate() {
+    return forceResume();
+  }
+
   /** On a leader, returns the lineage's id for the entries of {@code term}, or zero if unknown. */
   long getSegmentId(long term);
 

@@ -181,7 +181,7 @@ final class FakeCatalog implements ShardRouter {
   }
 
   @Override
-  public CompletableFuture<Void> fenceSession(int shardId, long sessionId) {
+  public CompletableFuture<Boolean> fenceSession(int shardId, long sessionId) {
     throw new UnsupportedOperationException();
   }
 

@@ -3,6 +3,7 @@ package io.homeward.operations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.homeward.cluster.group.LocalGroups;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.common.EventLoops;
 import io.homeward.operations.api.AdminException;
@@ -141,12 +142,13 @@ public final class OperationsNode {
     rpcServer.register(
         OperationsMethods.FORCE_RESUME,
         context.rpc().getScheduler(),
-        (_, request) ->
-            context
-                .cluster()
-                .getGroups()
-                .forceResume(request.getGroupId(), request.getVoterNodeIdsList())
-                .thenApply(_ -> ForceResumeResponse.getDefaultInstance()));
+        (_, request) -> {
+          LocalGroups groups = context.cluster().getGroups();
+          return (request.getMayStartEmpty()
+                  ? groups.forceResumeOrRecreate(request.getGroupId())
+                  : groups.forceResume(request.getGroupId(), request.getVoterNodeIdsList()))
+              .thenApply(_ -> ForceResumeResponse.getDefaultInstance());
+        });
   }
 
   /** The index files come first, so that the scan of the rows does not hide what it runs into. */

@@ -55,9 +55,9 @@ record SimulatedRouter(
   }
 
   @Override
-  public CompletableFuture<Void> fenceSession(int shardId, long sessionId) {
+  public CompletableFuture<Boolean> fenceSession(int shardId, long sessionId) {
     return isFencingPossible.getAsBoolean()
-        ? completedFuture(null)
+        ? completedFuture(false)
         : failedFuture(new IllegalStateException("The shard is unavailable"));
   }
 

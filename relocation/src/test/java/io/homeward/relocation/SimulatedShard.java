@@ -114,11 +114,6 @@ final class SimulatedShard implements ShardHandle {
   }
 
   @Override
-  public boolean mayHaveLostCommits(long sessionId) {
-    return false;
-  }
-
-  @Override
   public KeyValueReader getLocalState() {
     return new KeyValueReader() {
       @Override

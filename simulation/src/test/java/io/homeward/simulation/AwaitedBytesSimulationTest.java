@@ -13,9 +13,11 @@ import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
 import io.homeward.relocation.ReplicationAdmin;
 import io.homeward.relocation.ReplicationStatus;
+import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.api.ExtentIds;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.api.IndexMethods;
+import io.homeward.shard.api.KeyHash;
 import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.shard.client.standby.AwaitedCopies;
 import io.homeward.shard.client.standby.AwaitedQueue;
@@ -29,6 +31,7 @@ import io.homeward.storage.StorageClient;
 import io.homeward.storage.StorageMethods;
 import io.homeward.testkit.SimulatedNetwork.Message;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -305,9 +308,54 @@ class AwaitedBytesSimulationTest {
     await(operator.readObject("fra", "later"));
   }
 
+  @Test
+  void keepsAwaitedBytesIfOnlyTheShardOfTheirOwnerHasLostCommits() {
+    Map<Integer, Integer> commitCounts = new HashMap<>(operator.countCommits("sin"));
+    String key = writeKeyOutsideItsExtentsShard();
+    commitCounts.remove(getExtentShardId(key));
+    // The extent is still open when the standby gets the row.
+    long standbyId = operator.getPrimary().getSettings().getStandby().getId();
+    cluster.timeline.runUntil(
+        () ->
+            cluster.invariants.listVersions(standbyId).stream()
+                .anyMatch(version -> version.key().getKey().equals(key)),
+        Duration.ofSeconds(2));
+
+    rollBackFormerHome(commitCounts);
+
+    assertThat(assessRows()).containsEntry(key, Availability.READABLE);
+    cluster.dropRules.clear();
+    cluster.waitUntil("the copy", () -> !assessRows().containsKey(key));
+    operator.adoptVersionsOfPrimary();
+    await(operator.readObject("fra", key));
+  }
+
+  private String writeKeyOutsideItsExtentsShard() {
+    var bucket = new BucketRef(TestMaps.BUCKET_ID, "sin", /* mapVersion= */ 1);
+    for (int number = 0; ; number++) {
+      String key = "later" + number;
+      await(operator.putObject("usw", key));
+      if (getExtentShardId(key) != KeyHash.getShardId(cluster.getNewestSnapshot(), bucket, key)) {
+        return key;
+      }
+    }
+  }
+
+  private int getExtentShardId(String key) {
+    return ExtentIds.getShardId(
+        cluster
+            .lookUp(new KeyHistories.ObjectKey(TestMaps.BUCKET_ID, key))
+            .getFragments(0)
+            .getExtentId());
+  }
+
   private void loseLaterWriteInFormerHome(Map<Integer, Integer> commitCounts) {
     await(operator.putObject("usw", "later"));
     cluster.timeline.runFor(Duration.ofSeconds(2));
+    rollBackFormerHome(commitCounts);
+  }
+
+  private void rollBackFormerHome(Map<Integer, Integer> commitCounts) {
     cluster.dropRules.add(cluster.createIsolation("sin"));
     long standbyId = operator.getPrimary().getSettings().getStandby().getId();
     cluster.waitUntil(

@@ -4,20 +4,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.MessageLite;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
+import io.homeward.protocol.index.Command;
+import io.homeward.shard.state.Suspensions;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** At feature version 4 no shard notices a missed failover, so the rise must find the damage. */
+/** No leader of release 0.4.0 notices a missed failover, so the rise must find the damage. */
 class RestoreBeforeUpgradeSimulationTest extends RestoreScenario {
   private final HeldUpgrade upgrade = new HeldUpgrade(cluster);
 
   RestoreBeforeUpgradeSimulationTest() {
     super(SimulatedCluster.createThreeHomes(FeatureVersion.V4));
+    cluster.consensus.setCommandRewriter(this::replaceSuspension);
+  }
+
+  /** That release logs the map's settings instead. */
+  private MessageLite replaceSuspension(MessageLite proposed) {
+    if (!(proposed instanceof Command command)
+        || !Suspensions.isSuspended(command.getSetBucketSettings().getSettings())) {
+      return proposed;
+    }
+    Command.Builder replaced = command.toBuilder();
+    replaced.getSetBucketSettingsBuilder().setSettings(operator.getPrimary().getSettings());
+    return replaced.build();
   }
 
   @Test

@@ -78,14 +78,14 @@ abstract class RestoreScenario {
         Duration.ofSeconds(5));
     cluster.timeline.runFor(Duration.ofMillis(500));
     copyDisks();
-    cluster.dropRules.clear();
+    cluster.dropRules.removeLast();
     await(failover);
     operator.waitForCatchUp();
 
     // With its restored map, sin could deliver the batch before it learns of the swap.
     dropBatches("sin");
     restoreBackup("sin", "fra");
-    cluster.dropRules.clear();
+    cluster.dropRules.removeLast();
   }
 
   void loseHome(String region) {

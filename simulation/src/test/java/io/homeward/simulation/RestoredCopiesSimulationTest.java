@@ -9,9 +9,12 @@ import io.homeward.cluster.view.StandbyState;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.objectapi.ObjectStoreException;
 import io.homeward.storage.StorageMethods;
+import io.homeward.testkit.SimulatedNetwork;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -206,6 +209,49 @@ class RestoredCopiesSimulationTest extends RestoreScenario {
         .hasSize(KEYS.size())
         .noneMatch(version -> version.fragments().isEmpty());
     assertThat(cluster.invariants.listVersions(TestMaps.BUCKET_ID)).isEmpty();
+  }
+
+  @Test
+  void keepsTheReplacedBytesThatAFrozenCopyHeldAtTheBackup() {
+    addStandby("fra");
+    Predicate<SimulatedNetwork.Message> isCopy =
+        message ->
+            message.isRequest()
+                && message.methodName().equals(StorageMethods.READ.name())
+                && cluster.getRegion(message.sourceNodeId()).equals("fra");
+    cluster.dropRules.add(isCopy);
+    await(operator.putObject("sin", "replaced"));
+    cluster.timeline.runFor(Duration.ofSeconds(2));
+    dropBatches("sin");
+    await(operator.putObject("sin", "replaced"));
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    operator.forceFailover();
+    operator.adoptVersionsOfPrimary();
+    cluster.dropRules.retainAll(List.of(isCopy));
+    takeBackup();
+    cluster.dropRules.clear();
+    waitForPrimarysBytes();
+    await(
+        operator
+            .getProcess("fra")
+            .standbys()
+            .resyncStandby(TestMaps.BUCKET_NAME, /* acceptsLoss= */ true));
+    operator.waitForCatchUp();
+
+    cluster.dropRules.add(isCopy);
+    restoreBackup("sin", "fra");
+    cluster.dropRules.clear();
+
+    waitForPrimarysBytes();
+    operator.adoptVersionsOfPrimary();
+    await(operator.readObject("fra", "replaced"));
+    operator.waitForEqualCopy();
+  }
+
+  private void waitForPrimarysBytes() {
+    cluster.waitUntil(
+        "the awaited bytes",
+        () -> await(operator.inspectStandby()).findPrimaryAwaitedByteCount().orElse(1L) == 0);
   }
 
   @Test

@@ -138,7 +138,8 @@ public final class ShardCommands {
 
     @Option(
         names = "--without-import",
-        description = "Resume although most voters are removed, and their backups are gone.")
+        description =
+            "Resume although most voters are removed or all are empty, and no backup has their logs.")
     private boolean isWithoutImport;
 
     @Override

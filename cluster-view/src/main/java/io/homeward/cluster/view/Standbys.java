@@ -8,6 +8,7 @@ import io.homeward.protocol.cluster.ClusterMapOrBuilder;
 import io.homeward.protocol.cluster.DeletedBucket;
 import io.homeward.protocol.cluster.StandbyBucket;
 import io.homeward.protocol.cluster.Subscriber;
+import io.homeward.protocol.index.CopyState;
 import io.homeward.protocol.index.LoggedRole;
 import java.util.List;
 import java.util.Optional;
@@ -85,6 +86,16 @@ public final class Standbys {
         .toList();
   }
 
+  /**
+   * Returns whether {@code region} has a bucket, a standby, or a removed one that is not purged.
+   */
+  public static boolean hasCopies(ClusterSnapshot snapshot, String region) {
+    return streamAllCopies(snapshot).anyMatch(copy -> copy.getHomeRegion().equals(region))
+        || snapshot.getMap().getDeletedBucketsList().stream()
+            .filter(removed -> removed.getWasStandby() && !removed.getIsPurged())
+            .anyMatch(removed -> removed.getHomeRegion().equals(region));
+  }
+
   /** Returns the map's buckets and their standbys. */
   public static Stream<Bucket> streamAllCopies(ClusterSnapshot snapshot) {
     return snapshot.getBuckets().stream().flatMap(Standbys::streamCopies);
@@ -137,6 +148,11 @@ public final class Standbys {
     return !role.hasMissedFailover()
         && !role.getIsStandby()
         && role.getGeneration() >= primary.getSettings().getFailoverGeneration();
+  }
+
+  /** Returns whether a shard of a primary may again await bytes that it had copied. */
+  public static boolean awaitsBytesAfterRollback(CopyState state) {
+    return state.getAwaitedByteCount() > 0 && state.getRole().getHasForcedResume();
   }
 
   /** Removes the standby's subscriber. */

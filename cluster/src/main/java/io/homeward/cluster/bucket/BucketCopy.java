@@ -1,5 +1,6 @@
 package io.homeward.cluster.bucket;
 
+import io.homeward.cluster.view.Standbys;
 import io.homeward.protocol.index.CopyState;
 import io.homeward.protocol.index.LoggedRole;
 import java.util.Comparator;
@@ -32,8 +33,7 @@ record BucketCopy(long id, String region, List<CopyState> shards) {
   }
 
   boolean awaitsBytesAfterRollback() {
-    return shards.stream()
-        .anyMatch(shard -> shard.getAwaitedByteCount() > 0 && shard.getRole().getHasForcedResume());
+    return shards.stream().anyMatch(Standbys::awaitsBytesAfterRollback);
   }
 
   long getNextNumber() {
@@ -42,6 +42,16 @@ record BucketCopy(long id, String region, List<CopyState> shards) {
 
   boolean hasLogged(long generation) {
     return shards.stream().allMatch(shard -> shard.getRole().getGeneration() >= generation);
+  }
+
+  boolean hasLoggedUnlessSuspended(long generation) {
+    return shards.stream()
+        .map(CopyState::getRole)
+        .allMatch(role -> role.getGeneration() >= generation || role.getIsSuspended());
+  }
+
+  boolean isSuspended() {
+    return shards.stream().allMatch(shard -> shard.getRole().getIsSuspended());
   }
 
   boolean hasMissedFailover() {

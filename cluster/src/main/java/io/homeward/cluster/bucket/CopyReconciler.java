@@ -111,17 +111,27 @@ public final class CopyReconciler {
   }
 
   private CompletableFuture<?> recordFailoverGeneration(ClusterSnapshot snapshot, Bucket bucket) {
-    return inspectLiveCopy(snapshot, bucket)
+    return inspectCopy(snapshot, bucket.getId(), bucket.getHomeRegion())
         .thenCompose(
-            primary ->
-                // Only a primary that may have been restored waits for its former homes.
-                (primary.hasForcedResume()
-                        ? inspectFormerCopies(snapshot, bucket)
-                        : completedFuture(List.<BucketCopy>of()))
-                    .thenCompose(
-                        former ->
-                            changeIfUnchanged(
-                                bucket, new UnrecordedFailover(bucket, primary, former)::applyTo)));
+            primary -> {
+              if (primary.isSuspended()) {
+                // No client has used it, so its shards may mark it as after any missed failover.
+                return changeIfUnchanged(
+                    bucket,
+                    (map, changed) ->
+                        changed.getSettingsBuilder().setFailoverGeneration(map.getVersion()));
+              }
+              requireSettings(
+                  primary, primary.hasLoggedUnlessSuspended(bucket.getSettings().getGeneration()));
+              // Only a primary that may have been restored waits for its former homes.
+              return (primary.hasForcedResume()
+                      ? inspectFormerCopies(snapshot, bucket)
+                      : completedFuture(List.<BucketCopy>of()))
+                  .thenCompose(
+                      former ->
+                          changeIfUnchanged(
+                              bucket, new UnrecordedFailover(bucket, primary, former)::applyTo));
+            });
   }
 
   private CompletableFuture<List<BucketCopy>> inspectFormerCopies(
@@ -222,12 +232,16 @@ public final class CopyReconciler {
     return inspectCopy(snapshot, bucket.getId(), bucket.getHomeRegion())
         .thenApply(
             copy -> {
-              require(
-                  copy.hasLogged(bucket.getSettings().getGeneration()),
-                  Reason.UNAVAILABLE,
-                  "region=%s has yet to log its settings".formatted(copy.region()));
+              requireSettings(copy, copy.hasLogged(bucket.getSettings().getGeneration()));
               return copy;
             });
+  }
+
+  private static void requireSettings(BucketCopy copy, boolean hasLogged) {
+    require(
+        hasLogged,
+        Reason.UNAVAILABLE,
+        "region=%s has yet to log its settings".formatted(copy.region()));
   }
 
   private CompletableFuture<BucketCopy> inspectCopy(
@@ -239,7 +253,7 @@ public final class CopyReconciler {
         .thenApply(shards -> new BucketCopy(id, region, shards));
   }
 
-  private CompletableFuture<?> changeIfUnchanged(
+  private CompletableFuture<ClusterMap.Builder> changeIfUnchanged(
       Bucket inspected, BiConsumer<ClusterMap.Builder, Bucket.Builder> change) {
     return updater.updateMap(
         map -> {

@@ -133,6 +133,13 @@ public final class LocalGroups implements GroupRegistry {
         });
   }
 
+  /** See {@link ReplicatedGroup#forceResumeOrRecreate}. Only {@code init} creates the map. */
+  public CompletableFuture<Void> forceResumeOrRecreate(int groupId) {
+    return groupId == ClusterSnapshot.MAP_GROUP_ID
+        ? callGroup(groupId, ReplicatedGroup::forceResume)
+        : callGroup(groupId, ReplicatedGroup::forceResumeOrRecreate);
+  }
+
   CompletableFuture<Void> transferLeadership(int groupId, int nodeId) {
     return callGroup(groupId, group -> group.transferLeadership(nodeId));
   }

@@ -111,8 +111,8 @@ public final class GroupFinder {
     return divergedNodeIds;
   }
 
-  public CompletableFuture<Void> forceResume() {
-    return surveyGroup().thenCompose(survey -> resumeGroup(survey, true));
+  public CompletableFuture<Void> forceResume(ResumeConsent consent) {
+    return surveyGroup().thenCompose(survey -> resumeGroup(survey, consent));
   }
 
   public CompletableFuture<Boolean> confirmDeparture() {
@@ -148,15 +148,17 @@ public final class GroupFinder {
   }
 
   /** Asks the witnesses before the voters, whose logs must then hold what the witnesses saw. */
-  private CompletableFuture<Void> resumeGroup(ReplicaReports earlier, boolean isForced) {
-    boolean needsWitnesses = !earlier.isEveryLogEmpty() && !earlier.isBeingCreated();
+  private CompletableFuture<Void> resumeGroup(ReplicaReports earlier, ResumeConsent consent) {
+    boolean needsWitnesses =
+        (!earlier.isEveryLogEmpty() || consent == ResumeConsent.LOST_LOG)
+            && !earlier.isBeingCreated();
     return (needsWitnesses ? askWitnesses.get() : completedFuture(WitnessReport.NOT_NEEDED))
         .thenCompose(
             report -> {
               witnesses = witnesses.mergeLaterReport(report);
               return surveyGroup();
             })
-        .thenCompose(survey -> coordinator.resumeGroup(survey, isForced));
+        .thenCompose(survey -> coordinator.resumeGroup(survey, consent));
   }
 
   /** Returns the delay before the next step. */
@@ -252,7 +254,7 @@ public final class GroupFinder {
         && survey.getVoterNodeIds().getFirst() == nodeId
         && (!isElectionExpected || (isOverdue && !survey.isResuming()))) {
       lastLeaderNanos = scheduler.getNanoTime();
-      return resumeGroup(survey, false).thenApply(_ -> SURVEY_INTERVAL);
+      return resumeGroup(survey, ResumeConsent.NONE).thenApply(_ -> SURVEY_INTERVAL);
     }
     return completedFuture(isOverdue ? IDLE_INTERVAL : SURVEY_INTERVAL);
   }

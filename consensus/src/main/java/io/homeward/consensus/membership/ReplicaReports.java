@@ -87,6 +87,15 @@ record ReplicaReports(
     return reports.values().stream().allMatch(ReplicaReport::getMayCreate);
   }
 
+  boolean isFirstStart() {
+    return isEveryLogEmpty() && isBeingCreated();
+  }
+
+  /** Returns whether the group has existed, and every voter has answered without a log. */
+  boolean hasLostEveryLog() {
+    return isEveryLogEmpty() && !isBeingCreated() && listAbsentNodeIds().isEmpty();
+  }
+
   /** Counts the voters that answered with an empty or possibly old log. */
   private long countEmptyOrOldVoters() {
     return getVoterNodeIds().stream()
@@ -164,7 +173,7 @@ record ReplicaReports(
 
   /** Returns the term in which the group starts from these reports. */
   long getNextTerm() {
-    if (isEveryLogEmpty()) {
+    if (isFirstStart()) {
       return getHighestTerm() + 1;
     }
     return canRecoverAutomatically()

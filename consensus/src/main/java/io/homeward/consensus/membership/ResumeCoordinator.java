@@ -41,9 +41,9 @@ final class ResumeCoordinator {
     this.peers = peers;
   }
 
-  /** With {@code isForced}, a majority of the voters is enough, and commits may be lost. */
-  CompletableFuture<Void> resumeGroup(ReplicaReports survey, boolean isForced) {
-    requireResumable(survey, isForced);
+  /** With an operator's consent, a majority of the voters is enough, and commits may be lost. */
+  CompletableFuture<Void> resumeGroup(ReplicaReports survey, ResumeConsent consent) {
+    requireResumable(survey, consent);
     List<Integer> nodeIds =
         survey.getNextVoterNodeIds().stream().filter(survey.reports()::containsKey).toList();
     return peers
@@ -54,16 +54,18 @@ final class ResumeCoordinator {
                 throw createRefusal("not all of nodeIds=" + nodeIds + " stopped");
               }
               var frozen = new ReplicaReports(reports, survey.initialNodeIds(), survey.witnesses());
-              requireResumable(frozen, isForced);
+              requireResumable(frozen, consent);
               return startReplicas(frozen);
             });
   }
 
-  private void requireResumable(ReplicaReports survey, boolean isForced) {
+  private void requireResumable(ReplicaReports survey, ResumeConsent consent) {
     if (survey.findLeader().isPresent()) {
       throw createRefusal("it has a leader");
     }
-    if (survey.canRecoverAutomatically() || (isForced && survey.hasMajority())) {
+    if (survey.canRecoverAutomatically()
+        || (consent != ResumeConsent.NONE && survey.hasMajority())
+        || (consent == ResumeConsent.LOST_LOG && survey.hasLostEveryLog())) {
       return;
     }
     if (survey.isComplete()) {
@@ -71,7 +73,7 @@ final class ResumeCoordinator {
     }
     throw createRefusal(
         survey.isEveryLogEmpty()
-            ? "no replica that answered has a log"
+            ? ConsensusException.NO_LOG
             : "nodeIds=%s of the voters %s do not answer"
                 .formatted(survey.listAbsentNodeIds(), survey.getVoterNodeIds()));
   }
@@ -116,7 +118,7 @@ final class ResumeCoordinator {
   }
 
   private LogLineage createLineage(ReplicaReports frozen) {
-    return !frozen.isEveryLogEmpty()
+    return !frozen.isFirstStart()
         ? Lineage.fromReport(frozen.getBestReport())
             .appendSegment(frozen.getNextTerm(), RANDOM.nextLong(1, Long.MAX_VALUE))
         : LogLineage.getDefaultInstance();

@@ -26,6 +26,7 @@ import io.homeward.consensus.disk.DiskException;
 import io.homeward.consensus.membership.GroupFinder;
 import io.homeward.consensus.membership.GroupPeers;
 import io.homeward.consensus.membership.LocalReplica;
+import io.homeward.consensus.membership.ResumeConsent;
 import io.homeward.consensus.membership.VoterState;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.consensus.AppliedState;
@@ -360,7 +361,12 @@ final class RaftGroup<C extends MessageLite, R> implements ReplicatedGroup<C, R>
 
   @Override
   public CompletableFuture<Void> forceResume() {
-    return finder.forceResume();
+    return finder.forceResume(ResumeConsent.LOST_COMMITS);
+  }
+
+  @Override
+  public CompletableFuture<Void> forceResumeOrRecreate() {
+    return finder.forceResume(ResumeConsent.LOST_LOG);
   }
 
   @Override

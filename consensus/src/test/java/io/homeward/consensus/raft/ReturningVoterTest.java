@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.StringValue;
+import io.homeward.consensus.EntryContext;
 import io.homeward.consensus.GroupStatus;
 import io.homeward.consensus.GroupStatus.State;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.consensus.Terms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,6 +124,41 @@ class ReturningVoterTest {
     assertNoLeader();
     assertThatThrownBy(cluster.callAsync(1, ReplicatedGroup::forceResume)::join)
         .hasMessageContaining("no replica that answered has a log");
+  }
+
+  @Test
+  void recreatesAGroupOnlyWithConsentAndAllItsVoters() throws IOException {
+    cluster.createGroup();
+    var lost = cluster.callLeader(group -> group.propose(StringValue.of("lost")));
+    long lostTerm = Terms.getTermAfterForcedResume(lost.term());
+    cluster.witnessCommit(
+        new EntryContext(lostTerm, lost.index(), lost.stampMillis(), lost.epochMillis()));
+    FIVE_NODES.forEach(cluster::stopNode);
+    cluster.forgetWrites(1);
+    cluster.backUpDisk(5);
+    for (int nodeId : FIVE_NODES) {
+      cluster.deleteDisk(nodeId);
+    }
+
+    List.of(1, 2, 3, 4).forEach(nodeId -> cluster.startNode(nodeId, false));
+    awaitAbsentVoters(1, List.of(5));
+    assertThatThrownBy(cluster.callAsync(1, ReplicatedGroup::forceResumeOrRecreate)::join)
+        .hasMessageContaining("no replica that answered has a log");
+    cluster.startNode(5, false);
+    awaitAbsentVoters(1, List.of());
+    awaitWithTimeout()
+        .ignoreExceptions()
+        .until(() -> cluster.callAsync(1, ReplicatedGroup::forceResumeOrRecreate).join() == null);
+
+    int leader = cluster.awaitVoters(FIVE_NODES);
+    assertThat(cluster.getStatus(leader).leadership().term())
+        .isGreaterThanOrEqualTo(Terms.getTermAfterForcedResume(lostTerm));
+    cluster.stopNode(5);
+    cluster.restoreDisk(5);
+    cluster.startNode(5, false);
+    cluster.awaitVoters(FIVE_NODES);
+    cluster.assertConsistent(FIVE_NODES);
+    assertThat(cluster.listLocalValues(5)).doesNotContain("lost");
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ public final class InMemoryConsensus {
   private final Scheduler scheduler;
   private final Duration commitDelay;
   private final Map<Integer, InMemoryLog> logs = new TreeMap<>();
+  private UnaryOperator<MessageLite> commandRewriter = UnaryOperator.identity();
 
   /** {@code scheduler} must not be one that is stopped or paused. */
   public InMemoryConsensus(Scheduler scheduler) {
@@ -71,11 +73,22 @@ public final class InMemoryConsensus {
             logs.computeIfAbsent(
                 options.groupId(),
                 _ -> new InMemoryLog(scheduler, commitDelay, connectivity, options.voterNodeIds()));
-        var replica = new InMemoryReplica<>(nodeId, log, groupScheduler, stateMachine);
+        var replica =
+            new InMemoryReplica<>(
+                nodeId,
+                log,
+                groupScheduler,
+                stateMachine,
+                command -> commandRewriter.apply(command));
         log.addReplica(nodeId, replica);
         return replica;
       }
     };
+  }
+
+  /** Replaces each proposed command, as the leader of another release would have made it. */
+  public void setCommandRewriter(UnaryOperator<MessageLite> rewriter) {
+    commandRewriter = rewriter;
   }
 
   /** Stops the replicas of {@code nodeId}. Other voters take over the groups that it led. */

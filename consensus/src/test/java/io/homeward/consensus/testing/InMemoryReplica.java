@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** One replica of {@link InMemoryConsensus}. */
 final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup<C, R> {
@@ -46,6 +47,7 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
   private final InMemoryLog log;
   private final Scheduler scheduler;
   private final StateMachine<C, R> stateMachine;
+  private final UnaryOperator<MessageLite> commandRewriter;
   private final LeadershipTracker tracker;
   private final KeyValueStore store = new InMemoryKeyValueStore();
   private final Map<Long, CompletableFuture<R>> resultsByIndex = new TreeMap<>();
@@ -55,7 +57,12 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
   private boolean isStopped;
 
   InMemoryReplica(
-      int nodeId, InMemoryLog log, Scheduler scheduler, StateMachine<C, R> stateMachine) {
+      int nodeId,
+      InMemoryLog log,
+      Scheduler scheduler,
+      StateMachine<C, R> stateMachine,
+      UnaryOperator<MessageLite> commandRewriter) {
+    this.commandRewriter = commandRewriter;
     this.nodeId = nodeId;
     this.log = log;
     this.scheduler = scheduler;
@@ -150,7 +157,10 @@ final class InMemoryReplica<C extends MessageLite, R> implements ReplicatedGroup
     // A deposed leader's command waits, under an index that no entry has, until it steps down.
     long index =
         isTrueLeader()
-            ? log.append(readLeaderClock().orElseThrow(), scheduler.getEpochMillis(), command)
+            ? log.append(
+                readLeaderClock().orElseThrow(),
+                scheduler.getEpochMillis(),
+                commandRewriter.apply(command))
             : --lastVoidIndex;
     resultsByIndex.put(index, result);
     return result;

@@ -5,9 +5,12 @@ import static java.util.stream.Collectors.joining;
 
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FailureDomains;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.MapSpread;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
 import io.homeward.common.Units;
+import io.homeward.consensus.ConsensusException;
 import io.homeward.operations.OperationsContext;
 import io.homeward.operations.OperationsMethods;
 import io.homeward.operations.api.AdminException;
@@ -30,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** The steps that move index replicas and extents, and resume a group by force. They block. */
 public final class GroupOperations {
@@ -175,9 +179,45 @@ public final class GroupOperations {
               .collect(joining(" ")));
     }
     List<Integer> resumableIds = listResumableGroupIds(reports, leaderless);
-    Futures.collectAll(resumableIds.stream().map(id -> sendForceResume(reports, id)).toList())
-        .join();
+    List<Integer> idsWithLog =
+        resumableIds.stream().filter(id -> !reports.seemsWithoutLog(id)).toList();
+    if (idsWithLog.isEmpty()) {
+      resumeWithoutLogs(reports, resumableIds, isWithoutImport);
+    } else {
+      Futures.collectAll(
+              idsWithLog.stream()
+                  .map(id -> sendForceResume(reports, id, /* mayStartEmpty= */ false))
+                  .toList())
+          .join();
+    }
     return Progress.createRunning("Waiting for a leader of the shards %s.".formatted(resumableIds));
+  }
+
+  /**
+   * Starts the shards empty if their home has no data by the current map, or the operator says that
+   * their logs are gone. Otherwise their disks may only be unmounted, or their replicas not
+   * imported.
+   */
+  private void resumeWithoutLogs(
+      NodeReports reports, List<Integer> shardIds, boolean isWithoutImport) {
+    ClusterSnapshot snapshot = context.cluster().getView().refresh().join();
+    for (int shardId : shardIds) {
+      String region = snapshot.findShard(shardId).orElseThrow().getHomeRegion();
+      boolean mayStartEmpty =
+          snapshot.featureVersion() >= FeatureVersion.V5
+              && (isWithoutImport || !Standbys.hasCopies(snapshot, region));
+      try {
+        sendForceResume(reports, shardId, mayStartEmpty).join();
+      } catch (CompletionException e) {
+        if (mayStartEmpty || !String.valueOf(e.getMessage()).contains(ConsensusException.NO_LOG)) {
+          throw e;
+        }
+        throw new IllegalArgumentException(
+            "No voter of shard=%d has a log. Mount their disks, or run `homeward shard import` with the backups of removed voters. If region=%s has no backup, add --without-import to start its shards empty, which needs feature version 5"
+                .formatted(shardId, region),
+            e);
+      }
+    }
   }
 
   /** Fails if there is none. That is retryable, since a busy node can miss a survey. */
@@ -213,8 +253,10 @@ public final class GroupOperations {
             .toList());
   }
 
-  private CompletableFuture<Void> sendForceResume(NodeReports reports, int groupId) {
-    var request = ForceResumeRequest.newBuilder().setGroupId(groupId).build();
+  private CompletableFuture<Void> sendForceResume(
+      NodeReports reports, int groupId, boolean mayStartEmpty) {
+    var request =
+        ForceResumeRequest.newBuilder().setGroupId(groupId).setMayStartEmpty(mayStartEmpty).build();
     return reports
         .findAwaitingReplica(groupId)
         .map(

@@ -170,6 +170,20 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
     }
   }
 
+  /**
+   * Returns whether a shard waits although it misses no voter, and none has applied an entry. A new
+   * shard looks the same for a moment after a power cut.
+   */
+  public boolean seemsWithoutLog(int groupId) {
+    return groupId != ClusterSnapshot.MAP_GROUP_ID
+        && getReplicas(groupId).values().stream()
+            .allMatch(
+                replica ->
+                    replica.getAppliedIndex() == 0
+                        && replica.getUnavailableNodeIdsCount() == 0
+                        && !replica.getState().equals(State.AWAITING_CONSENT.name()));
+  }
+
   /** Returns the running nodes whose replicas have a disk fault, or do not answer their group. */
   List<String> listUnresponsiveReplicaNames(int groupId) {
     Map<Integer, GroupState> replicas = getReplicas(groupId);

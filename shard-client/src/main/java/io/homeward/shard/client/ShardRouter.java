@@ -39,8 +39,11 @@ public interface ShardRouter {
     return CompletableFuture.completedFuture(AwaitedPage.getDefaultInstance());
   }
 
-  /** Logs that the shard accepts no more writes of this session or of earlier ones of its slot. */
-  CompletableFuture<Void> fenceSession(int shardId, long sessionId);
+  /**
+   * Logs that the shard accepts no more writes of this session or of earlier ones of its slot.
+   * Returns whether a forced resume of the shard may have lost commits of the session.
+   */
+  CompletableFuture<Boolean> fenceSession(int shardId, long sessionId);
 
   /**
    * Scans the shard's next objects for those that refer to a missing extent or a released range.

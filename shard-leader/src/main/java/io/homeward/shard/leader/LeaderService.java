@@ -6,7 +6,6 @@ import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
-import io.homeward.consensus.Terms;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.extents.CatalogCommand;
@@ -16,12 +15,11 @@ import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
-import io.homeward.protocol.index.ShardHeader;
+import io.homeward.protocol.index.SetBucketSettings;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
 import io.homeward.protocol.index.Write;
 import io.homeward.rpc.Envelope;
-import io.homeward.shard.api.SessionIds;
 import io.homeward.shard.leader.bucket.ExpiryTask;
 import io.homeward.shard.leader.bucket.SettingsFollower;
 import io.homeward.shard.leader.bucket.UsageBackfill;
@@ -161,6 +159,11 @@ final class LeaderService implements AutoCloseable {
                   isClosed || isAheadOfRegion(command)
                       ? CompletableFuture.completedFuture(Envelope.of(ShardResponse.newBuilder()))
                       : serveRequest(request));
+    }
+    if (command.hasSetBucketSettings()) {
+      SetBucketSettings change = command.getSetBucketSettings();
+      return SettingsFollower.logSettings(group, change.getBucketId(), change.getSettings())
+          .thenApply(LeaderService::createResponse);
     }
     if (command.hasStandby()) {
       return newKeys.logStandbyCommand(command).thenApply(LeaderService::createResponse);
@@ -325,16 +328,6 @@ final class LeaderService implements AutoCloseable {
     @Override
     public KeyValueReader getLocalState() {
       return group.getLocalState();
-    }
-
-    @Override
-    public boolean mayHaveLostCommits(long sessionId) {
-      long term = group.getLeadership().term();
-      ShardHeader header = ShardQueries.readHeader(group.getLocalState());
-      return Terms.getForcedResumeCount(term) > 0
-          && (header.getIsResuming()
-              || header.getResumeNumber() != Terms.getResumeNumber(term)
-              || SessionIds.getSessionEpoch(sessionId) < header.getMinimumSessionEpoch());
     }
   }
 }

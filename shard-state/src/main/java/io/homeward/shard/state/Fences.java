@@ -127,6 +127,18 @@ final class Fences {
     return header.getIsResuming();
   }
 
+  /** Returns whether a forced resume up to {@code term} may have lost commits of the session. */
+  boolean mayHaveLostCommits(long sessionId, long term) {
+    return Terms.getForcedResumeCount(term) > 0
+        && (isRecovering(header, term)
+            || SessionIds.getSessionEpoch(sessionId) < header.getMinimumSessionEpoch());
+  }
+
+  /** Returns whether the shard has yet to finish the last resume before {@code term}. */
+  static boolean isRecovering(ShardHeader header, long term) {
+    return header.getIsResuming() || header.getResumeNumber() != Terms.getResumeNumber(term);
+  }
+
   void finishResume(KeyValueBatch batch) {
     putHeader(batch, header.toBuilder().clearIsResuming().build());
   }

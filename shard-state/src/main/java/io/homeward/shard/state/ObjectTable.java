@@ -217,18 +217,24 @@ final class ObjectTable {
     }
     ObjectRow.Builder tagged = row.toBuilder();
     tagged.getInfoBuilder().getMetadataBuilder().clearTags().addAllTags(put.getTagsList());
-    ObjectRow newest = key.findNewest();
-    boolean isNewest = key.isNewest(row);
-    changes.applyObjectChange(
-        batch,
-        time,
-        key,
-        new KeyState(newest, isNewest ? null : row),
-        isNewest ? new KeyState(tagged.build(), null) : new KeyState(newest, tagged.build()));
+    replaceVersion(batch, time, key, row, tagged.build());
     return CommandResult.newBuilder()
         .setVersion(row.getInfo().getVersion())
         .setHasVersionId(row.getInfo().getHasVersionId())
         .build();
+  }
+
+  /** {@code before} and {@code after} have the same number and bytes. */
+  void replaceVersion(
+      KeyValueBatch batch, WriteTime time, KeyRows key, ObjectRow before, ObjectRow after) {
+    ObjectRow newest = key.findNewest();
+    boolean isNewest = key.isNewest(before);
+    changes.applyObjectChange(
+        batch,
+        time,
+        key,
+        new KeyState(newest, isNewest ? null : before),
+        isNewest ? new KeyState(after, null) : new KeyState(newest, after));
   }
 
   /** Every step leaves a valid key, because a resume of the map may bring the bucket back. */

@@ -16,6 +16,7 @@ import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ResultRow;
 import io.homeward.protocol.index.SetBucketSettings;
 import io.homeward.protocol.index.StandbyCommand;
+import io.homeward.protocol.index.UploadRow;
 import io.homeward.protocol.index.Write;
 import io.homeward.shard.api.IndexException;
 import io.homeward.shard.state.catalog.ExtentCatalog;
@@ -148,7 +149,13 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
             .setCatalog(catalog.apply(batch, context, command.getCatalog()))
             .build();
       }
-      case FENCE_SESSION_ID -> fences.fenceSession(batch, command.getFenceSessionId());
+      case FENCE_SESSION_ID -> {
+        fences.fenceSession(batch, command.getFenceSessionId());
+        return CommandResult.newBuilder()
+            .setMayHaveLostCommits(
+                fences.mayHaveLostCommits(command.getFenceSessionId(), context.term()))
+            .build();
+      }
       case CLOSE_BUCKET -> {
         fences.setBucketClosed(batch, command.getCloseBucket(), true);
         long bucketId = command.getCloseBucket().getBucketId();
@@ -181,6 +188,8 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
       }
       case TRIM_RELEASES -> RangeOwnership.trimReleases(batch, command.getTrimReleases());
       case EXPIRE_UPLOAD_NUMBER -> uploads.deleteUpload(batch, command.getExpireUploadNumber());
+      case HASH_COMPLETION_NUMBER ->
+          hashCompletion(batch, context.epochMillis(), command.getHashCompletionNumber());
       case ERASE_COMPLETION_RESULTS -> WriteResults.eraseCompletions(batch);
       case PURGE_OBJECTS -> {
         if (fences.isBucketClosed(command.getPurgeObjects().getBucketId())) {
@@ -209,6 +218,15 @@ public final class ShardStateMachine implements StateMachine<Command, CommandRes
               "The command at index=" + context.index() + " needs a newer release");
     }
     return CommandResult.getDefaultInstance();
+  }
+
+  private void hashCompletion(KeyValueBatch batch, long nowMillis, long uploadNumber) {
+    UploadRow upload = UploadTable.findUpload(batch, uploadNumber);
+    if (upload != null
+        && UploadTable.lacksCompletionHash(upload)
+        && !fences.isBucketFenced(upload.getBucketId())) {
+      uploads.addCompletionHash(batch, new WriteTime(nowMillis, /* tracksDates= */ true), upload);
+    }
   }
 
   private void applySettings(KeyValueBatch batch, SetBucketSettings command) {

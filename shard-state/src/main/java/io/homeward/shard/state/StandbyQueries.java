@@ -59,6 +59,7 @@ final class StandbyQueries {
         LoggedRole.newBuilder()
             .setGeneration(settings.getGeneration())
             .setIsStandby(settings.getIsStandby())
+            .setIsSuspended(Suspensions.isSuspended(settings))
             .setHasForcedResume(
                 Terms.followsForcedResume(Fences.readHeader(store).getResumeNumber()));
     MissedFailoverRow missed = MissedFailovers.findRow(store, bucketId);

@@ -135,8 +135,29 @@ public final class UploadTable {
             .setInfo(upload.getInfo().toBuilder().clearMetadata())
             .setCompletedObject(recorded)
             .setCompletedPartsDigest(partsDigest)
+            .setIsCompletionHashed(time.featureVersion() >= FeatureVersion.V5)
             .build());
     return CommandResult.newBuilder().setCompletedObject(completed).build();
+  }
+
+  /** Returns whether {@code upload} was completed below feature version 5, and not migrated. */
+  public static boolean lacksCompletionHash(UploadRow upload) {
+    return upload.hasCompletedObject() && !upload.getIsCompletionHashed();
+  }
+
+  /** The change reaches the standby like one of tags, but is no event. */
+  void addCompletionHash(KeyValueBatch batch, WriteTime time, UploadRow upload) {
+    ObjectRow version = findCompletedVersion(batch, upload);
+    if (version != null) {
+      long hash = hashCompletion(upload.getInfo().getUploadId(), upload.getCompletedPartsDigest());
+      objects.replaceVersion(
+          batch,
+          time,
+          KeyRows.read(batch, upload.getBucketId(), upload.getInfo().getKey()),
+          version,
+          version.toBuilder().setCompletionHash(hash).build());
+    }
+    putUpload(batch, getNumber(upload), upload.toBuilder().setIsCompletionHashed(true).build());
   }
 
   /** Returns the completed object of {@code upload}, with the tags that its version has now. */

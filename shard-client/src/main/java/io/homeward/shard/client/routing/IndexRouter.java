@@ -109,8 +109,9 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> fenceSession(int shardId, long sessionId) {
-    return submitCommand(shardId, Command.newBuilder().setFenceSessionId(sessionId));
+  public CompletableFuture<Boolean> fenceSession(int shardId, long sessionId) {
+    return runCommand(shardId, Command.newBuilder().setFenceSessionId(sessionId))
+        .thenApply(CommandResult::getMayHaveLostCommits);
   }
 
   /** Logs that the sessions of every slot below {@code sessionEpoch} have ended. */

@@ -7,19 +7,25 @@ import io.homeward.common.Futures;
 import io.homeward.consensus.ReplicatedGroup;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
 import io.homeward.protocol.index.SetBucketSettings;
 import io.homeward.shard.client.routing.IndexRouter;
 import io.homeward.shard.state.ShardQueries;
+import io.homeward.shard.state.Suspensions;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Logs the bucket settings of the cluster map that a shard lacks. So a change reaches every shard
  * even if its coordinator fails, and returns to a shard that has lost it in a resume.
  */
 public final class SettingsFollower {
+  private static final Logger LOG = LoggerFactory.getLogger(SettingsFollower.class);
+
   private SettingsFollower() {}
 
   public static Cancellable start(
@@ -37,7 +43,7 @@ public final class SettingsFollower {
             Standbys.streamAllCopies(snapshot)
                 .filter(bucket -> bucket.hasSettings() && bucket.getHomeRegion().equals(homeRegion))
                 .filter(bucket -> lacksSettings(group.getLocalState(), bucket))
-                .map(bucket -> group.propose(createCommand(bucket)))
+                .map(bucket -> logSettings(group, bucket.getId(), bucket.getSettings()))
                 .toList())
         .thenApply(_ -> snapshot);
   }
@@ -47,12 +53,29 @@ public final class SettingsFollower {
         < bucket.getSettings().getGeneration();
   }
 
-  private static Command createCommand(Bucket bucket) {
+  /** Logs {@code settings}, unless they would conceal a missed failover. */
+  public static CompletableFuture<CommandResult> logSettings(
+      ReplicatedGroup<Command, CommandResult> group, long bucketId, BucketSettings settings) {
+    KeyValueReader store = group.getLocalState();
+    if (!Suspensions.withholdsSettings(store, group.getLeadership().term(), bucketId, settings)) {
+      return group.propose(createCommand(bucketId, settings));
+    }
+    // A suspended copy serves nobody, so the caller may take the settings for enforced.
+    return Suspensions.createSettings(store, bucketId)
+        .map(
+            suspended -> {
+              LOG.warn(
+                  "bucketId={} has missed a failover, and is unavailable until the map's leader has compared its copies, which needs feature version 5",
+                  bucketId);
+              return group.propose(createCommand(bucketId, suspended));
+            })
+        .orElseGet(() -> CompletableFuture.completedFuture(CommandResult.getDefaultInstance()));
+  }
+
+  private static Command createCommand(long bucketId, BucketSettings settings) {
     return Command.newBuilder()
         .setSetBucketSettings(
-            SetBucketSettings.newBuilder()
-                .setBucketId(bucket.getId())
-                .setSettings(bucket.getSettings()))
+            SetBucketSettings.newBuilder().setBucketId(bucketId).setSettings(settings))
         .build();
   }
 }

@@ -88,10 +88,6 @@ public final class CatalogLog {
     return new CatalogReader(shard.getLocalState());
   }
 
-  public boolean mayHaveLostCommits(long sessionId) {
-    return shard.mayHaveLostCommits(sessionId);
-  }
-
   public boolean isClosed() {
     return isClosed;
   }

@@ -24,7 +24,4 @@ public interface ShardHandle {
 
   /** Returns the applied rows, which are committed but may be stale. */
   KeyValueReader getLocalState();
-
-  /** Returns whether a forced resume may have lost commits of {@code sessionId}. */
-  boolean mayHaveLostCommits(long sessionId);
 }

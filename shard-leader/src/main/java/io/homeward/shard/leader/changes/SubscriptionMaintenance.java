@@ -48,6 +48,7 @@ import org.slf4j.LoggerFactory;
 final class SubscriptionMaintenance implements Cancellable {
   private static final Logger LOG = LoggerFactory.getLogger(SubscriptionMaintenance.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration HOLD_CHECK_INTERVAL = Duration.ofSeconds(3);
 
   /** Every replica reads a page on the thread that applies writes, so a page is small. */
   private static final int BACKFILL_PAGE_ROW_COUNT = 256;
@@ -127,7 +128,15 @@ final class SubscriptionMaintenance implements Cancellable {
   private CompletableFuture<CommandResult> logPage(Subscription subscription) {
     ChangeLogCommand.Builder command = SubscriptionId.of(subscription).createCommand();
     if (hasDiscardedRows(subscription)) {
-      return propose(command.setAcknowledgedSequence(subscription.getAcknowledgedSequence()));
+      command.setAcknowledgedSequence(subscription.getAcknowledgedSequence());
+      return new AwaitedHolds(loop.router(), group)
+          .mayBeAwaited(subscription)
+          .thenCompose(
+              isAwaited ->
+                  isAwaited
+                      ? Futures.sleep(scheduler, HOLD_CHECK_INTERVAL)
+                          .thenApply(_ -> CommandResult.getDefaultInstance())
+                      : propose(command));
     }
     // The read caches the rows that the command will scan.
     return group

@@ -230,8 +230,7 @@ final class BucketRecovery {
                     .allMatch(
                         state ->
                             Standbys.isConfirmed(state.getRole(), primary)
-                                && (state.getAwaitedByteCount() == 0
-                                    || !state.getRole().getHasForcedResume()
+                                && (!Standbys.awaitsBytesAfterRollback(state)
                                     || removed.getIsLossAccepted())))
         .exceptionally(_ -> false);
   }

@@ -46,7 +46,8 @@ public final class SessionRecovery {
     return log.propose(CatalogCommand.newBuilder().setExpireSessionId(sessionId))
         .thenCompose(
             _ -> callAllShards(shardId -> environment.router().fenceSession(shardId, sessionId)))
-        .thenCompose(_ -> fetchAwaitedRanges(sessionId))
+        // An extent's owner rows are in all shards, so a loss in any of them counts.
+        .thenCompose(losses -> fetchAwaitedRanges(sessionId, losses.contains(true)))
         .thenCompose(awaited -> settleExtents(sessionId, awaited))
         .thenCompose(_ -> log.propose(CatalogCommand.newBuilder().setForgetSessionId(sessionId)))
         .thenRun(
@@ -70,8 +71,9 @@ public final class SessionRecovery {
                     .toList());
   }
 
-  private CompletableFuture<AwaitedRanges> fetchAwaitedRanges(long sessionId) {
-    return log.mayHaveLostCommits(sessionId)
+  private CompletableFuture<AwaitedRanges> fetchAwaitedRanges(
+      long sessionId, boolean mayHaveLostCommits) {
+    return mayHaveLostCommits
         ? log.read(catalog -> catalog.listUnsettledExtentIds(sessionId, Integer.MAX_VALUE))
             .thenCompose(
                 extentIds ->

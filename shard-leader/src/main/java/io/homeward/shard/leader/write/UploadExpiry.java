@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Removes a leader's expired multipart uploads, and those of deleted buckets. It scans them in
- * rotation, a page at a time.
+ * rotation, a page at a time, and migrates the completions from before feature version 5.
  */
 public final class UploadExpiry implements Cancellable {
   private static final Duration MAX_ROTATION_INTERVAL = Duration.ofSeconds(30);
@@ -169,7 +169,7 @@ public final class UploadExpiry implements Cancellable {
             .findSharedSettings()
             .map(shared -> scheduler.getEpochMillis() - shared.getEraseDeadlineMillis() / 4)
             .orElse(oldestMillis);
-    List<CompletableFuture<CommandResult>> removals = new ArrayList<>();
+    List<CompletableFuture<CommandResult>> proposals = new ArrayList<>();
     CompletableFuture<CommandResult> lastAbort = CompletableFuture.completedFuture(null);
     for (UploadRow upload : page) {
       long changedMillis =
@@ -188,14 +188,21 @@ public final class UploadExpiry implements Cancellable {
               .isEmpty()) {
         var command = Command.newBuilder().setExpireUploadNumber(UploadTable.getNumber(upload));
         if (upload.hasCompletedObject()) {
-          removals.add(group.propose(command.build()));
+          proposals.add(group.propose(command.build()));
         } else {
           // An abort may delete 10,000 parts, so writes wait for one at a time.
           lastAbort = lastAbort.thenCompose(_ -> group.propose(command.build()));
-          removals.add(lastAbort);
+          proposals.add(lastAbort);
         }
+      } else if (UploadTable.lacksCompletionHash(upload)
+          && snapshot.featureVersion() >= FeatureVersion.V5) {
+        proposals.add(
+            group.propose(
+                Command.newBuilder()
+                    .setHashCompletionNumber(UploadTable.getNumber(upload))
+                    .build()));
       }
     }
-    return Futures.collectAll(removals);
+    return Futures.collectAll(proposals);
   }
 }
