@@ -24,7 +24,7 @@ Leaving the empty primary open, and having `recover` copy the objects over, woul
 So the leader compares the primary, the standby and the removed copies that are not closed yet:
 
 1. The copy that was a primary in the latest generation wins, and otherwise the latest standby with rows. If only some shards of the primary are marked, it stays, since the others take writes.
-2. Another copy with rows is frozen, unless the winner was a complete primary and that copy followed it. `lost-writes` and `recover` then apply,
+2. Another copy with rows is frozen, unless the winner was a complete primary and that copy followed it in no later generation. `lost-writes` and `recover` then apply,
    but what only an older copy has is `UNKNOWN`.
 3. A removed copy from which a rolled-back primary awaits bytes becomes its leaving standby again.
 4. If the primary's home is lost and it has no standby, a removed copy that was restored as a primary takes over. One that was a standby becomes that again.

@@ -212,6 +212,25 @@ class RestoredCopiesSimulationTest extends RestoreScenario {
   }
 
   @Test
+  void freezesASurvivingStandbyThatFollowedALaterPrimary() {
+    takeBackup();
+    moveBucket("fra");
+    addStandby("usw");
+    await(operator.putObject("fra", "later"));
+    operator.waitForCatchUp();
+
+    restoreBackup("sin", "fra");
+
+    assertThat(await(operator.inspectStandby()).getState()).isEqualTo(StandbyState.FROZEN);
+    assertThat(await(operator.readLostWrites(operator.getProcess("sin"), /* recovers= */ true)))
+        .containsExactly("later RECOVERED");
+    waitForPrimarysBytes();
+    operator.adoptVersionsOfPrimary();
+    await(operator.readObject("sin", "later"));
+    assertServedBy("sin");
+  }
+
+  @Test
   void keepsTheReplacedBytesThatAFrozenCopyHeldAtTheBackup() {
     addStandby("fra");
     Predicate<SimulatedNetwork.Message> isCopy =

@@ -79,11 +79,23 @@ record CopyRoles(
     boolean isComplete = best.wasPrimary() && !best.isPartlyRolledBack();
     long standbyId = bucket.getSettings().getStandby().getId();
     Predicate<BucketCopy> isLive = copy -> copy.id() == bucket.getId() || copy.id() == standbyId;
+    // A copy from after the backup may have followed another home, whose positions tell nothing.
     Optional<BucketCopy> frozen =
         findStandby(
-            copies,
-            best,
-            copy -> copy.hasRows() && (!isComplete || (isLive.test(copy) && !copy.wasFollowing())));
+                copies,
+                best,
+                copy ->
+                    copy.hasRows()
+                        && isLive.test(copy)
+                        && copy.getGeneration() > best.getGeneration())
+            .or(
+                () ->
+                    findStandby(
+                        copies,
+                        best,
+                        copy ->
+                            copy.hasRows()
+                                && (!isComplete || (isLive.test(copy) && !copy.wasFollowing()))));
     BucketCopy standby =
         frozen
             .or(() -> findStandby(copies, best, copy -> copy.id() == standbyId))
