@@ -11,6 +11,7 @@ import io.homeward.storage.StorageClient;
 import io.homeward.storage.StorageException;
 import io.homeward.storage.StorageException.Reason;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,7 @@ final class Transfer {
   private BooleanSupplier isThrottled = () -> false;
   private int nextUnitIndex;
   private long nextOffset;
+  private long sentLength;
   private int syncedUnitCount;
   private long inFlightBytes;
   private long remainingBytes;
@@ -85,6 +87,7 @@ final class Transfer {
             units,
             /* finalLength= */ 0);
     transfer.nextOffset = startOffset;
+    transfer.sentLength = startOffset;
     return transfer;
   }
 
@@ -181,12 +184,37 @@ final class Transfer {
             });
   }
 
+  /** Sends empty appends, since a node seals a replica that gets no append for a minute. */
+  void keepTargetsOpen() {
+    if (sentLength > 0) {
+      for (Replica target : targets) {
+        var _ =
+            client.appendToReplica(
+                target.getNodeId(),
+                createRequest(target, sentLength),
+                Unpooled.EMPTY_BUFFER,
+                APPEND_OPTIONS);
+      }
+    }
+  }
+
+  private AppendRequest createRequest(Replica target, long offset) {
+    return AppendRequest.newBuilder()
+        .setExtentId(extentId)
+        .setReplicaId(target.getReplicaId())
+        .setOffset(offset)
+        .setPurpose(purpose)
+        .setFinalLength(finalLength)
+        .build();
+  }
+
   private List<CompletableFuture<Void>> sendUnit(long offset, List<ByteBuf> buffers) {
     List<CompletableFuture<Void>> appends = new ArrayList<>();
     if (result.isDone()) {
       buffers.forEach(ByteBuf::release);
       return appends;
     }
+    sentLength = offset + buffers.getFirst().readableBytes();
     for (int i = 0; i < targets.size(); i++) {
       appends.add(appendToTarget(targets.get(i), offset, buffers.get(i)));
     }
@@ -194,16 +222,8 @@ final class Transfer {
   }
 
   private CompletableFuture<Void> appendToTarget(Replica target, long offset, ByteBuf data) {
-    AppendRequest request =
-        AppendRequest.newBuilder()
-            .setExtentId(extentId)
-            .setReplicaId(target.getReplicaId())
-            .setOffset(offset)
-            .setPurpose(purpose)
-            .setFinalLength(finalLength)
-            .build();
     return client
-        .appendToReplica(target.getNodeId(), request, data, APPEND_OPTIONS)
+        .appendToReplica(target.getNodeId(), createRequest(target, offset), data, APPEND_OPTIONS)
         .handle(
             (response, failure) -> {
               if (failure != null) {

@@ -1,5 +1,6 @@
 package io.homeward.storage.copy;
 
+import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.storage.CopyQueue;
 import io.homeward.storage.HeadroomShare;
@@ -22,6 +23,10 @@ final class TransferQueue implements CopyQueue {
   private static final Duration DISTANT_TARGET_LATENCY = Duration.ofMillis(1200);
 
   private static final Duration LOCAL_TARGET_LATENCY = Duration.ofMillis(300);
+
+  /** On a slow link, or behind other transfers, the next unit can take minutes. */
+  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(20);
+
   private static final int MIN_WINDOW_BYTES = 1 << 20;
   private static final int INITIAL_WINDOW_BYTES = 4 << 20;
 
@@ -68,10 +73,13 @@ final class TransferQueue implements CopyQueue {
             ? (int) transfers.stream().filter(TransferQueue::isMaintenance).count()
             : transfers.size();
     transfers.add(index, transfer);
+    Cancellable keepAlive =
+        scheduler.scheduleRepeatedly(KEEP_ALIVE_INTERVAL, transfer::keepTargetsOpen);
     transfer
         .getResult()
         .whenComplete(
             (_, _) -> {
+              keepAlive.cancel();
               transfers.remove(transfer);
               updateCopiedBytes();
             });

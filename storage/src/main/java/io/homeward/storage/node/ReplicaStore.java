@@ -205,6 +205,10 @@ final class ReplicaStore {
     int byteCount = data.readableBytes();
     long endOffset = request.getOffset() + byteCount;
     if (request.getOffset() >= 0 && endOffset >= 0 && endOffset <= writer.getLength()) {
+      if (byteCount == 0) {
+        // A copy keeps the replica open while it waits for its next bytes.
+        replica.lastAppendNanos = scheduler.getNanoTime();
+      }
       data.release();
       return writer.getOutcome(endOffset);
     }

@@ -9,7 +9,6 @@ import io.homeward.protocol.storage.Placement;
 import io.homeward.storage.CopySource;
 import io.homeward.storage.Placements;
 import io.homeward.storage.SimulatedStorageCluster;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +21,6 @@ class SlowLinkCopyTest {
   private final SimulatedStorageCluster cluster = new SimulatedStorageCluster(1);
 
   @Test
-  @KnownBug(failureMessage = "APPEND_STATUS_CLOSED")
   void keepsItsTargetsOpenBetweenStripes() {
     byte[] data = cluster.createBytes(LENGTH);
     ExtentLocation source = cluster.writeExtent(Placements.REPLICATED, data);
