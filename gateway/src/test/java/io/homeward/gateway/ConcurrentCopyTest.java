@@ -14,6 +14,7 @@ import io.homeward.protocol.object.WriteCondition;
 import io.homeward.protocol.storage.ReadRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +79,24 @@ class ConcurrentCopyTest {
     fixture.scheduler.runFor(Duration.ofSeconds(12));
     assertThat(relayIds).hasSize(1);
     assertThat(copy).isCompleted();
+    assertThat(fixture.getObject("copy0")).isEqualTo(fixture.getObject("key"));
+  }
+
+  @Test
+  void refusesTheCopiesForWhichTheRelaysHaveNoTime() {
+    fixture.network.setExtraDelay(
+        message -> Duration.ofSeconds(message.body() instanceof ReadRequest ? 16 : 0));
+
+    List<CompletableFuture<?>> copies =
+        IntStream.range(0, COPY_COUNT).<CompletableFuture<?>>mapToObj(this::startCopy).toList();
+    fixture.scheduler.runFor(Duration.ofMinutes(3));
+
+    assertThat(copies)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .isNotEmpty()
+        .allMatch(GatewayFixture::isSlowDown);
+    fixture.network.setExtraDelay(_ -> Duration.ZERO);
+    fixture.scheduler.await(startCopy(0));
     assertThat(fixture.getObject("copy0")).isEqualTo(fixture.getObject("key"));
   }
 

@@ -57,6 +57,11 @@ public final class Failures {
         "The link to another region is overloaded, and this access key is above its share.");
   }
 
+  public static ObjectStoreException createRelayOverloaded() {
+    return new ObjectStoreException(
+        Reason.SLOW_DOWN, "The region that stores the source of the copy has too many copies.");
+  }
+
   public static ObjectStoreException createFragmentListBudgetFull() {
     return new ObjectStoreException(
         Reason.SLOW_DOWN, "The gateway's memory for reads of large objects is full.");

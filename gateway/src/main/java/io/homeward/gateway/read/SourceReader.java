@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Reads fragments, and asks the index for the location of an extent that has moved. */
@@ -44,6 +45,14 @@ public record SourceReader(ExtentReader reader, ExtentCatalogClient catalog) {
   /** Passes all bytes of {@code fragments} to {@code consumer}, which does not own them. */
   public CompletableFuture<Void> consumeBytes(
       List<Fragment> fragments, List<ExtentLocation> knownLocations, Consumer<ByteBuf> consumer) {
+    return consumeBytes(fragments, knownLocations, consumer, () -> true);
+  }
+
+  private CompletableFuture<Void> consumeBytes(
+      List<Fragment> fragments,
+      List<ExtentLocation> knownLocations,
+      Consumer<ByteBuf> consumer,
+      BooleanSupplier isAwaited) {
     ExtentStream stream = openStream(fragments, knownLocations, FlowId.INTERNAL);
     return AsyncLoops.repeatWhile(
             stream::hasNext,
@@ -54,12 +63,19 @@ public record SourceReader(ExtentReader reader, ExtentCatalogClient catalog) {
                         bytes -> {
                           consumer.accept(bytes);
                           bytes.release();
+                          if (!isAwaited.getAsBoolean()) {
+                            throw Failures.createUnavailable("The caller has timed out.");
+                          }
                         }))
         .whenComplete((_, _) -> stream.close());
   }
 
-  /** Passes the plaintext of {@code source} to {@code consumer}, which does not own it. */
-  public CompletableFuture<Void> consumePlaintext(SourceBytes source, Consumer<ByteBuf> consumer) {
+  /**
+   * Passes the plaintext of {@code source} to {@code consumer}, which does not own it. Fails once
+   * {@code isAwaited} no longer holds.
+   */
+  public CompletableFuture<Void> consumePlaintext(
+      SourceBytes source, Consumer<ByteBuf> consumer, BooleanSupplier isAwaited) {
     var keystreams = new KeystreamCursor(source.getSourceKeystreamsList());
     return consumeBytes(
         source.getFragmentsList(),
@@ -68,7 +84,8 @@ public record SourceReader(ExtentReader reader, ExtentCatalogClient catalog) {
           ByteBuf plaintext = keystreams.decryptBytes(bytes.retain());
           consumer.accept(plaintext);
           plaintext.release();
-        });
+        },
+        isAwaited);
   }
 
   /** Returns the locations that {@code lookup} lacks for its fragments. */

@@ -1,8 +1,9 @@
 package io.homeward.gateway.relay;
 
-import io.homeward.common.ConcurrencyLimiter;
 import io.homeward.common.Futures;
 import io.homeward.common.PayloadAllocator;
+import io.homeward.common.Scheduler;
+import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.encryption.ContentCipher;
 import io.homeward.gateway.read.FragmentCursor;
 import io.homeward.gateway.read.SourceReader;
@@ -55,7 +56,12 @@ public final class Relay {
   /** Each holds at most 1 MiB, from its read until its replicas have answered. */
   private static final int MAX_RUNNING_CHUNK_COPIES = 32;
 
-  private final ConcurrencyLimiter chunkCopies;
+  /** Each holds the read-ahead of one stream. */
+  private static final int MAX_RUNNING_DIGESTS = 64;
+
+  private final Scheduler scheduler;
+  private final RelayQueue chunkCopies;
+  private final RelayQueue digests;
   private final StorageClient storage;
   private final SourceReader sources;
 
@@ -63,7 +69,9 @@ public final class Relay {
   private final Map<Long, CompletableFuture<?>> lastSendsByExtentId = new HashMap<>();
 
   private Relay(RpcClient rpc, SourceReader sources) {
-    chunkCopies = new ConcurrencyLimiter(rpc.getScheduler(), MAX_RUNNING_CHUNK_COPIES);
+    scheduler = rpc.getScheduler();
+    chunkCopies = new RelayQueue(scheduler, MAX_RUNNING_CHUNK_COPIES);
+    digests = new RelayQueue(scheduler, MAX_RUNNING_DIGESTS);
     storage = new StorageClient(rpc);
     this.sources = sources;
   }
@@ -76,7 +84,7 @@ public final class Relay {
         APPEND,
         rpc.getScheduler(),
         (_, request) -> relay.handleAppend(request).thenApply(Envelope::of));
-    server.register(DIGEST, rpc.getScheduler(), (_, request) -> relay.computeDigests(request));
+    server.register(DIGEST, rpc.getScheduler(), (_, request) -> relay.handleDigest(request));
   }
 
   private CompletableFuture<RelayAppendResponse> handleAppend(
@@ -91,7 +99,18 @@ public final class Relay {
         Objects.requireNonNullElse(
             lastSendsByExtentId.put(extentId, sent), CompletableFuture.completedFuture(null));
     sent.thenRun(() -> lastSendsByExtentId.remove(extentId, sent));
-    return chunkCopies.submit(() -> copyChunk(request, previousSend, sent));
+    return chunkCopies
+        .submit(request, () -> copyChunk(request, previousSend, sent))
+        .thenApply(
+            response -> {
+              if (response.isPresent()) {
+                return response.get();
+              }
+              previousSend.thenRunAsync(() -> sent.complete(null), scheduler);
+              return RelayAppendResponse.newBuilder()
+                  .setIsOverloaded(request.getAllowsRefusal())
+                  .build();
+            });
   }
 
   /** Appends after {@code previousSend}, and then completes {@code sent}. */
@@ -132,7 +151,7 @@ public final class Relay {
     int length = Math.toIntExact(FragmentCursor.sumLengths(source.getFragmentsList()));
     ByteBuf bytes = PayloadAllocator.INSTANCE.directBuffer(length);
     return sources
-        .consumePlaintext(source, bytes::writeBytes)
+        .consumePlaintext(source, bytes::writeBytes, () -> true)
         .thenRun(() -> encryptCopy(source, bytes))
         .whenComplete(
             (_, failure) -> {
@@ -143,10 +162,30 @@ public final class Relay {
         .thenApply(_ -> bytes);
   }
 
-  private CompletableFuture<DigestResponse> computeDigests(DigestRequest request) {
+  private CompletableFuture<DigestResponse> handleDigest(DigestRequest request) {
+    long arrivalNanos = scheduler.getNanoTime();
+    return digests
+        .submit(request, () -> computeDigests(request, arrivalNanos))
+        .thenApply(
+            response -> {
+              if (response.isEmpty() && request.getTimeoutMillis() == 0) {
+                // Such a caller would take the absent digests for the result.
+                throw Failures.createRelayOverloaded();
+              }
+              return response.orElse(DigestResponse.newBuilder().setIsOverloaded(true).build());
+            });
+  }
+
+  /** Stops reading once the caller has timed out. */
+  private CompletableFuture<DigestResponse> computeDigests(
+      DigestRequest request, long arrivalNanos) {
     var digester = new ContentDigester(request.getChecksumAlgorithm());
+    long timeoutNanos = Duration.ofMillis(request.getTimeoutMillis()).toNanos();
     return sources
-        .consumePlaintext(request.getSource(), digester::update)
+        .consumePlaintext(
+            request.getSource(),
+            digester::update,
+            () -> timeoutNanos == 0 || scheduler.getNanoTime() - arrivalNanos < timeoutNanos)
         .thenApply(_ -> finishDigests(digester));
   }
 

@@ -1,6 +1,7 @@
 package io.homeward.gateway.session;
 
 import io.homeward.gateway.session.Chunk.StoredRange;
+import io.homeward.objectapi.ObjectStoreException;
 
 /** One attempt to store a chunk on every replica of one extent. */
 final class Append {
@@ -10,7 +11,7 @@ final class Append {
 
     void onAppendFailed(Append append);
 
-    void onSourceUnreadable(Append append);
+    void onSourceUnreadable(Append append, ObjectStoreException failure);
   }
 
   private final Chunk chunk;
@@ -97,10 +98,10 @@ final class Append {
     }
   }
 
-  void failSource() {
+  void failSource(ObjectStoreException failure) {
     extent.close();
     if (abandon()) {
-      listener.onSourceUnreadable(this);
+      listener.onSourceUnreadable(this, failure);
     }
   }
 }

@@ -1,6 +1,8 @@
 package io.homeward.gateway.session;
 
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.PayloadAllocator;
+import io.homeward.gateway.common.Failures;
 import io.homeward.gateway.common.GatewayContext;
 import io.homeward.gateway.placement.NodeStatus;
 import io.homeward.gateway.relay.Relay;
@@ -107,7 +109,7 @@ final class AppendBatch {
       sendThroughRelay(relay, chunk, payload, options);
     } else if (chunk.source != null) {
       payload.release();
-      decide(Append::failSource);
+      decide(append -> append.failSource(Failures.createSourceUnreachable()));
     } else {
       sendToReplicas(payload, options, chunk.kind == ChunkKind.SMALL);
     }
@@ -184,7 +186,10 @@ final class AppendBatch {
             .setOffset(getOffset())
             .setIsSmall(chunk.kind == ChunkKind.SMALL);
     if (chunk.source != null) {
-      request.setSource(chunk.source);
+      request
+          .setSource(chunk.source)
+          .setAllowsRefusal(
+              context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V5);
     }
     context
         .rpc()
@@ -203,7 +208,12 @@ final class AppendBatch {
 
   private void handleRelayResponse(RelayAppendResponse response) {
     if (response.getOutcomesCount() != extent.getNodes().size()) {
-      decide(Append::failSource);
+      decide(
+          append ->
+              append.failSource(
+                  response.getIsOverloaded()
+                      ? Failures.createRelayOverloaded()
+                      : Failures.createSourceUnreachable()));
       return;
     }
     boolean isSynced = true;

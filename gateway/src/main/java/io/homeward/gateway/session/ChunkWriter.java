@@ -198,8 +198,8 @@ public final class ChunkWriter implements Append.Listener {
   }
 
   @Override
-  public void onSourceUnreadable(Append append) {
-    failChunk(append.getChunk(), Failures.createSourceUnreachable());
+  public void onSourceUnreadable(Append append, ObjectStoreException failure) {
+    failChunk(append.getChunk(), failure);
   }
 
   /** Starts the chunk's only attempt, on late nodes if there are no others. */

@@ -1,5 +1,6 @@
 package io.homeward.gateway.upload;
 
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.gateway.common.AsyncLoops;
@@ -246,16 +247,25 @@ public final class CopyService {
               .build());
     }
     RegionStatus region = plan.findMainRegion();
-    DigestRequest request =
+    DigestRequest.Builder request =
         DigestRequest.newBuilder()
             .setSource(describeSource(lookup.getFragmentsList(), source, 0))
-            .setChecksumAlgorithm(algorithm)
-            .build();
+            .setChecksumAlgorithm(algorithm);
     Duration timeout =
         BASE_DIGEST_TIMEOUT.plusSeconds(
             size / MIN_DIGEST_BYTES_PER_SECOND
                 + plan.countBytesOutside(region) / MIN_REMOTE_DIGEST_BYTES_PER_SECOND);
-    return requestDigests(trackRegion(region), request, timeout, body, new HashSet<>());
+    if (context.clusterView().getSnapshot().featureVersion() >= FeatureVersion.V5) {
+      request.setTimeoutMillis(timeout.toMillis());
+    }
+    return requestDigests(trackRegion(region), request.build(), timeout, body, new HashSet<>())
+        .thenApply(
+            response -> {
+              if (response.getIsOverloaded()) {
+                throw Failures.createRelayOverloaded();
+              }
+              return response;
+            });
   }
 
   /**
