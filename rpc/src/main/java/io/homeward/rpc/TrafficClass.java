@@ -5,7 +5,7 @@ package io.homeward.rpc;
  * regions, the paced classes keep the link's queue short; within a region nothing is paced.
  */
 public enum TrafficClass {
-  /** Small and urgent: commits, lookups, heartbeats. Never paced. */
+  /** Urgent: commits, lookups, heartbeats. Paced only if {@link CallOptions#isSheddable}. */
   CONTROL,
   /** Consensus messages, which keep their order between two nodes. Never paced. */
   CONSENSUS,

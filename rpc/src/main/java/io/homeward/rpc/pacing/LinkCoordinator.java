@@ -14,6 +14,17 @@ import java.util.OptionalLong;
  * machine's own queue can lower it.
  */
 final class LinkCoordinator {
+  /** Calls go before all transfers, but leave them the rest of this share. */
+  private static final double CALL_SHARE = 0.75;
+
+  /**
+   * Calls are not limited on a link that has had no queue for this long, whose capacity may be far
+   * above the measured one. Probes cause a queue much more often on a full link.
+   */
+  private static final long CALL_LIMIT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final long UNLIMITED_BYTES_PER_SECOND = 1L << 36;
+
   /** Reads go first, but under contention get only this share. */
   static final double READ_SHARE = 1.0 / 6;
 
@@ -53,6 +64,7 @@ final class LinkCoordinator {
   private double bytesPerSecond;
   private double overbooking = 1;
   private long updatedNanos;
+  private long congestedNanos;
   private long equalQueuesNanos;
 
   /** When the senders' queues had last been unequal for {@link #MIN_UNEQUAL_QUEUES_NANOS}. */
@@ -62,6 +74,7 @@ final class LinkCoordinator {
     this.scheduler = scheduler;
     this.fixedBitsPerSecond = fixedBitsPerSecond;
     updatedNanos = scheduler.getNanoTime() - UPDATE_INTERVAL_NANOS;
+    congestedNanos = updatedNanos - CALL_LIMIT_NANOS;
     equalQueuesNanos = updatedNanos;
     unequalQueuesNanos = updatedNanos - UNEQUAL_QUEUES_RETENTION_NANOS;
     history = new TrafficHistory(updatedNanos);
@@ -89,10 +102,14 @@ final class LinkCoordinator {
         && nowNanos - createdNanos < REPORT_DELAY_NANOS) {
       updateRate(nowNanos);
     }
-    double forwardedLevel = computeForwardedLevel(bytesPerSecond * overbooking);
+    double callLevel = computeCallLevel(bytesPerSecond * overbooking);
+    double callRate =
+        senders.collect(each -> Math.min(callLevel, (double) each.getCallDemand())).sum();
+    double transferBudget = Math.max(0, bytesPerSecond * overbooking - callRate);
+    double forwardedLevel = computeForwardedLevel(transferBudget);
     double forwardedRate =
         senders.collect(each -> Math.min(forwardedLevel, (double) each.getForwardedDemand())).sum();
-    double budget = Math.max(0, bytesPerSecond * overbooking - forwardedRate);
+    double budget = Math.max(0, transferBudget - forwardedRate);
     double readBudget =
         Math.max(budget * READ_SHARE, budget - senders.collect(ShareRequest::getBulkDemand).sum());
     double readLevel =
@@ -107,10 +124,18 @@ final class LinkCoordinator {
                 ? overbooking * getMachineShare()
                 : Double.POSITIVE_INFINITY);
     grantedRate =
-        forwardedRate
+        callRate
+            + forwardedRate
             + readRate
             + senders.collect(each -> Math.min(bulkLevel, (double) each.getBulkDemand())).sum();
-    return ShareResponse.newBuilder()
+    controller.setLacksBackpressure(callRate > grantedRate / 2);
+    ShareResponse.Builder response = ShareResponse.newBuilder();
+    if (request.hasCallDemand()) {
+      boolean isLimited =
+          fixedBitsPerSecond.isPresent() || nowNanos - congestedNanos < CALL_LIMIT_NANOS;
+      response.setCallBytesPerSecond(isLimited ? (long) callLevel : UNLIMITED_BYTES_PER_SECOND);
+    }
+    return response
         .setReadBytesPerSecond(Math.min((long) readLevel, request.getReadDemand()))
         .setBulkBytesPerSecond(Math.min((long) bulkLevel, request.getBulkDemand()))
         .setForwardedBytesPerSecond(Math.min((long) forwardedLevel, request.getForwardedDemand()))
@@ -120,6 +145,14 @@ final class LinkCoordinator {
         .setQueueSeconds(queueSeconds)
         .setIsLossy(controller.isLossy())
         .build();
+  }
+
+  private double computeCallLevel(double budget) {
+    double transferDemand =
+        senders.collect(each -> SenderTable.getTotalDemand(each) - each.getCallDemand()).sum();
+    return FairShare.computeLevel(
+        Math.max(budget * CALL_SHARE, budget - transferDemand),
+        senders.collect(ShareRequest::getCallDemand));
   }
 
   private double computeForwardedLevel(double budget) {
@@ -182,6 +215,9 @@ final class LinkCoordinator {
               queueSeconds = sample.queueSeconds();
               controller.recordQueue(senders.findQueueUnderJitter().orElse(sample), nowNanos);
             });
+    if (controller.isCongested()) {
+      congestedNanos = nowNanos;
+    }
     controller.assumeCapacity(
         INITIAL_BYTES_PER_SECOND * Math.max(1, senders.getSenderCount() / 5.0));
     bytesPerSecond = controller.getBytesPerSecond(nowNanos);

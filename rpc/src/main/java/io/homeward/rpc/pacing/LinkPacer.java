@@ -18,6 +18,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * A node's part in keeping the queues of its region's outgoing links short. For each link, one node
@@ -76,6 +77,15 @@ public final class LinkPacer {
   public SendBudget createForwardingBudget(
       String targetRegion, int targetNodeId, Scheduler thread) {
     return getSender(targetRegion).createForwardingBudget(targetNodeId, thread);
+  }
+
+  /**
+   * Like {@link #createBudget}, for the large frames of sheddable calls, which go first. The link
+   * is probed for them while {@code areCallsSheddable} holds.
+   */
+  public SendBudget createCallBudget(
+      String targetRegion, int targetNodeId, Scheduler thread, BooleanSupplier areCallsSheddable) {
+    return getSender(targetRegion).createCallBudget(targetNodeId, thread, areCallsSheddable);
   }
 
   private LinkSender getSender(String targetRegion) {

@@ -30,6 +30,7 @@ final class LinkProber {
   private DelayFilter filter = new DelayFilter();
   private int targetNodeId;
   private boolean hasOutcome;
+  private long callBacklogEndNanos;
   private long lastResponseNanos;
 
   /** Since when other nodes answer while the target does not. */
@@ -39,6 +40,12 @@ final class LinkProber {
     this.client = client;
     scheduler = client.getScheduler();
     lastResponseNanos = scheduler.getNanoTime();
+    callBacklogEndNanos = lastResponseNanos;
+  }
+
+  /** Calls have hundreds of sockets, whose bytes can keep the queue of any link full for long. */
+  void recordCallBacklog() {
+    callBacklogEndNanos = scheduler.getNanoTime() + (long) (MIN_BASE_WINDOW_SECONDS * 1e9);
   }
 
   /** Keeps to one target, because each has its own clock. Its successor is {@code receiverId}. */
@@ -47,12 +54,14 @@ final class LinkProber {
       targetNodeId = receiverId;
     }
     int probedNodeId = targetNodeId;
-    double baseWindowSeconds =
-        Math.clamp(
-            SOCKET_BACKLOG_BYTES / linkBytesPerSecond,
-            MIN_BASE_WINDOW_SECONDS,
-            MAX_BASE_WINDOW_SECONDS);
     long sentNanos = scheduler.getNanoTime();
+    double baseWindowSeconds =
+        sentNanos - callBacklogEndNanos < 0
+            ? MAX_BASE_WINDOW_SECONDS
+            : Math.clamp(
+                SOCKET_BACKLOG_BYTES / linkBytesPerSecond,
+                MIN_BASE_WINDOW_SECONDS,
+                MAX_BASE_WINDOW_SECONDS);
     callProbe(probedNodeId)
         .whenComplete(
             (response, failure) -> {

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Paces one node's bytes on one link. Every few milliseconds it probes the link, reports to the
@@ -48,6 +49,12 @@ final class LinkSender {
   private static final long ACTIVE_NANOS = Duration.ofMillis(500).toNanos();
   private static final long PROBING_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /**
+   * Calls cannot wait for a first probe, and an overload of them fills the link's queue before a
+   * new connection is ready. So their sender never stops probing.
+   */
+  private static final Duration DORMANT_INTERVAL = Duration.ofSeconds(1);
+
   /** A new coordinator needs this long to hear of all senders. */
   private static final long HANDOVER_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -61,12 +68,16 @@ final class LinkSender {
   private final CoordinatorSelector selector;
   private final LinkProber prober;
   private final MachineLimit machineLimit;
+  private final PacedTraffic calls;
   private final PacedTraffic reads;
   private final PacedTraffic copies;
   private final PacedTraffic forwardedCopies;
   private final Counter pacedBytes;
   private final AtomicLong resentBytes = new AtomicLong();
   private final AtomicBoolean isWakeRequested = new AtomicBoolean();
+  private final AtomicBoolean hasCallConnection = new AtomicBoolean();
+  private volatile boolean hasHadCalls;
+  private volatile boolean isReporting;
   private volatile int receiverNodeId;
   private volatile double overdraftBytes = MIN_OVERDRAFT_BYTES;
   private volatile double queueSeconds;
@@ -80,6 +91,7 @@ final class LinkSender {
   private long handoverEndNanos;
   private long reportSequence;
   private long reportedBytes;
+  private long reportedCallBytes;
   private long reportedNanos;
   private long probedNanos;
   private long activeNanos;
@@ -102,12 +114,15 @@ final class LinkSender {
     selector = new CoordinatorSelector(options, targetRegion, peers, client);
     prober = new LinkProber(client);
     machineLimit = new MachineLimit(reportedNanos);
+    calls = new PacedTraffic(reportedNanos, this::requestWake);
+    calls.setRate(LinkCoordinator.INITIAL_BYTES_PER_SECOND, reportedNanos);
     reads = new PacedTraffic(reportedNanos, this::requestWake);
     copies = new PacedTraffic(reportedNanos, this::requestWake);
     forwardedCopies = new PacedTraffic(reportedNanos, this::requestWake);
     pacedBytes =
         Counter.builder("homeward.link.paced.bytes")
-            .description("Bytes of copies and reads that this node has sent to another region")
+            .description(
+                "Bytes of copies, reads and large calls that this node has sent to another region")
             .tag(LinkPacer.REGION_TAG, targetRegion)
             .register(metrics);
     Gauge.builder("homeward.link.queue.seconds", this, sender -> sender.queueSeconds)
@@ -122,6 +137,51 @@ final class LinkSender {
 
   SendBudget createForwardingBudget(int targetNodeId, Scheduler thread) {
     return createTrafficBudget(targetNodeId, forwardedCopies, thread);
+  }
+
+  /** Calls keep their rate while the sender is idle, so they wait only on a full link. */
+  SendBudget createCallBudget(
+      int targetNodeId, Scheduler thread, BooleanSupplier areCallsSheddable) {
+    receiverNodeId = targetNodeId;
+    if (!isRateFixed && hasCallConnection.compareAndSet(false, true)) {
+      scheduler.execute(
+          () ->
+              scheduler.scheduleRepeatedly(
+                  DORMANT_INTERVAL, () -> probeIfDormant(areCallsSheddable)));
+    }
+    return new SendBudget() {
+      @Override
+      public boolean isForCalls() {
+        return true;
+      }
+
+      @Override
+      public boolean trySendNow(int sizeBytes) {
+        recordCall(targetNodeId);
+        // The overdraft would let other connections' frames starve those that wait.
+        return calls.getUnreservedBytes() == 0
+            && calls.trySendNow(sizeBytes, overdraftBytes, thread.getNanoTime());
+      }
+
+      @Override
+      public void offer(PacedStream stream) {
+        recordCall(targetNodeId);
+        calls.offer(stream, thread);
+      }
+
+      @Override
+      public void recordRetransmission(long sizeBytes) {
+        // The count may include hours of unpaced frames.
+      }
+    };
+  }
+
+  private void recordCall(int targetNodeId) {
+    receiverNodeId = targetNodeId;
+    hasHadCalls = true;
+    if (!isReporting) {
+      requestWake();
+    }
   }
 
   private SendBudget createTrafficBudget(int targetNodeId, PacedTraffic traffic, Scheduler thread) {
@@ -168,20 +228,25 @@ final class LinkSender {
 
   private void runInterval() {
     long nowNanos = scheduler.getNanoTime();
+    if (calls.getUnreservedBytes() > 0) {
+      prober.recordCallBacklog();
+    }
     if (!isRateFixed && isProbeDue(nowNanos)) {
       probedNanos = nowNanos;
       prober.sendProbe(receiverNodeId, (double) share.getLinkBytesPerSecond());
     }
     ShareRequest request = createRequest(nowNanos);
     if (request.getSentBytes() > 0
-        || reads.getWaitingBytes(nowNanos)
+        || calls.getWaitingBytes(nowNanos)
+                + reads.getWaitingBytes(nowNanos)
                 + copies.getWaitingBytes(nowNanos)
                 + forwardedCopies.getWaitingBytes(nowNanos)
             > 0) {
       activeNanos = nowNanos;
     }
     Duration interval = IDLE_INTERVAL;
-    if (nowNanos - activeNanos < ACTIVE_NANOS) {
+    isReporting = nowNanos - activeNanos < ACTIVE_NANOS;
+    if (isReporting) {
       requestShare(request, nowNanos);
       interval = REPORT_INTERVAL;
     } else {
@@ -204,6 +269,13 @@ final class LinkSender {
     }
   }
 
+  private void probeIfDormant(BooleanSupplier areCallsSheddable) {
+    if (areCallsSheddable.getAsBoolean()
+        && scheduler.getNanoTime() - probedNanos >= DORMANT_INTERVAL.toNanos()) {
+      prober.sendProbe(receiverNodeId, (double) share.getLinkBytesPerSecond());
+    }
+  }
+
   private boolean isProbeDue(long nowNanos) {
     long gapNanos = nowNanos - probedNanos;
     return gapNanos >= IDLE_INTERVAL.toNanos()
@@ -218,8 +290,15 @@ final class LinkSender {
     double forwardedDemand =
         isRateFixed || prober.hasOutcome() ? getDemand(forwardedCopies, COPY_HORIZON, nowNanos) : 0;
     long intervalNanos = nowNanos - reportedNanos;
+    long callByteCount = calls.getSentBytes() - reportedCallBytes;
+    reportedCallBytes += callByteCount;
+    // Calls seldom wait, so their demand includes what they have just sent.
+    double callDemand =
+        getDemand(calls, READ_HORIZON, nowNanos)
+            + callByteCount * 1e9 / Math.max(intervalNanos, REPORT_INTERVAL.toNanos());
     long sentByteCount =
-        reads.getSentBytes()
+        reportedCallBytes
+            + reads.getSentBytes()
             + copies.getSentBytes()
             + forwardedCopies.getSentBytes()
             - reportedBytes;
@@ -227,7 +306,7 @@ final class LinkSender {
     machineLimit.recordTraffic(
         sentByteCount,
         share.getIsLossy() ? 0 : resentByteCount,
-        readDemand + bulkDemand + forwardedDemand,
+        callDemand + readDemand + bulkDemand + forwardedDemand,
         reportedNanos,
         nowNanos);
     reportedBytes += sentByteCount;
@@ -258,6 +337,9 @@ final class LinkSender {
             .setSentBytes(sentByteCount)
             .setResentBytes(resentByteCount)
             .setKnownBytesPerSecond(share.getLinkBytesPerSecond());
+    if (hasHadCalls) {
+      request.setCallDemand((long) Math.ceil(callDemand));
+    }
     queue.ifPresent(
         own ->
             request
@@ -319,6 +401,9 @@ final class LinkSender {
     share = response;
     long nowNanos = scheduler.getNanoTime();
     double linkRate = Math.min((double) response.getLinkBytesPerSecond(), getLimit(nowNanos));
+    if (response.hasCallBytesPerSecond()) {
+      calls.setRate((double) response.getCallBytesPerSecond(), nowNanos);
+    }
     reads.setRate((double) response.getReadBytesPerSecond(), nowNanos);
     copies.setRate((double) response.getBulkBytesPerSecond(), nowNanos);
     forwardedCopies.setRate((double) response.getForwardedBytesPerSecond(), nowNanos);

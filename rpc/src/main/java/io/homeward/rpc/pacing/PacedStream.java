@@ -13,6 +13,11 @@ public interface PacedStream {
     return 0;
   }
 
+  /** Returns the sendable bytes up to the end of the next frame. */
+  default long getNextFrameBytes() {
+    return getSendableBytes();
+  }
+
   /** Writes {@code sizeBytes}, which are at most the sendable bytes. */
   void send(int sizeBytes);
 }

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's reads, or its copies, on one link. Each thread writes for its own connections when
+ * One node's calls, reads or copies on one link. Each thread writes for its own connections when
  * their turn comes, so a stalled thread delays no other, and collects no permits for a burst.
  *
  * <p>Connections take turns in rotation. But many urgent frames that share a slow link would all
@@ -31,6 +31,12 @@ final class PacedTraffic {
 
   /** Later urgent frames yield to one that has waited this long. */
   private static final long MIN_PRIORITY_WAIT_NANOS = Duration.ofMillis(200).toNanos();
+
+  /**
+   * Frames that were queued this close together do not yield to each other. Otherwise each short
+   * frame would wait for the next pass of its thread.
+   */
+  private static final long PRIORITY_TOLERANCE_NANOS = Duration.ofMillis(20).toNanos();
 
   /** No frame yields to a thread that has not looked at its streams for this long. */
   private static final long MAX_PRIORITY_AGE_NANOS = Duration.ofMillis(50).toNanos();
@@ -61,8 +67,11 @@ final class PacedTraffic {
 
   /** Returns the bytes that the rate has yet to cover. */
   long getWaitingBytes(long nowNanos) {
-    return bucket.getDebtBytes(nowNanos)
-        + queues.values().stream().mapToLong(queue -> queue.unreservedBytes).sum();
+    return bucket.getDebtBytes(nowNanos) + getUnreservedBytes();
+  }
+
+  long getUnreservedBytes() {
+    return queues.values().stream().mapToLong(queue -> queue.unreservedBytes).sum();
   }
 
   boolean trySendNow(int sizeBytes, double maxDebtBytes, long nowNanos) {
@@ -162,8 +171,14 @@ final class PacedTraffic {
 
     /** Returns 0 for a stream that yields. */
     private long getEligibleBytes(PacedStream stream, long nowNanos) {
+      if (minUrgentWaitNanos == 0) {
+        return stream.getSendableBytes();
+      }
       long waitNanos = stream.getUrgentWaitNanos(nowNanos);
-      return waitNanos > 0 && waitNanos < minUrgentWaitNanos ? 0 : stream.getSendableBytes();
+      // A write must not begin the frame after it, which could then no longer be dropped.
+      return waitNanos > 0 && waitNanos < minUrgentWaitNanos - PRIORITY_TOLERANCE_NANOS
+          ? 0
+          : stream.getNextFrameBytes();
     }
 
     private boolean reserveNextWrite(long nowNanos) {

@@ -71,6 +71,9 @@ final class RateController {
 
   private double busySeconds;
 
+  /** Whether most bytes go to so many sockets that none of them fills. */
+  private boolean lacksBackpressure;
+
   private boolean isLossy;
   private boolean isCongested;
 
@@ -99,6 +102,14 @@ final class RateController {
     if (probes.getPlateauRate() == 0) {
       capacity = Math.max(capacity, bytesPerSecond);
     }
+  }
+
+  void setLacksBackpressure(boolean lacksBackpressure) {
+    this.lacksBackpressure = lacksBackpressure;
+  }
+
+  boolean isCongested() {
+    return isCongested;
   }
 
   boolean isLossy() {
@@ -252,7 +263,9 @@ final class RateController {
     double decayPerWindow =
         isOverloaded ? 1 : Math.min(queueSeconds, LONG_QUEUE_SECONDS) / (2 * WINDOW_SECONDS);
     double minCapacity = capacity * Math.exp(-decayPerWindow * stepSeconds / WINDOW_SECONDS);
-    if (!isOverloaded && queueSeconds >= LONG_QUEUE_SECONDS) {
+    // Without full sockets, a very long delay is the only sign of a full queue.
+    boolean isQueueFull = lacksBackpressure && queueSeconds >= 2 * LONG_QUEUE_SECONDS;
+    if (!isOverloaded && !isQueueFull && queueSeconds >= LONG_QUEUE_SECONDS) {
       minCapacity =
           Math.clamp(MIN_PLATEAU_FRACTION * probes.getPlateauRate(), minCapacity, capacity);
     }

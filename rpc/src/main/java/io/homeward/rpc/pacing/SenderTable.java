@@ -89,7 +89,10 @@ final class SenderTable {
 
   static double getTotalDemand(ShareRequest request) {
     return (double)
-        (request.getReadDemand() + request.getBulkDemand() + request.getForwardedDemand());
+        (request.getCallDemand()
+            + request.getReadDemand()
+            + request.getBulkDemand()
+            + request.getForwardedDemand());
   }
 
   int getSenderCount() {

@@ -17,7 +17,8 @@ import java.io.UncheckedIOException;
  * big-endian order, then the message and the payload. The receiver owns {@code payload}.
  *
  * <p>Since feature version 5, the first two bytes of a request's {@code call_id} hold the call's
- * remaining timeout in units of 16 ms, or 0 if it has none. A response repeats only the other six.
+ * remaining timeout in units of 16 ms, or 0 if it has none. The next bit marks a sheddable call. A
+ * response repeats that bit and the id, but not the timeout.
  */
 record Frame(Type type, int methodId, long callId, byte[] message, ByteBuf payload) {
   static final int HEADER_SIZE = 19;
@@ -27,6 +28,7 @@ record Frame(Type type, int methodId, long callId, byte[] message, ByteBuf paylo
   static final int RESPONSE_DROPPED_CODE = 0xffff;
 
   private static final int CALL_ID_BITS = 48;
+  private static final long SHEDDABLE_FLAG = 1L << (CALL_ID_BITS - 1);
   private static final long TIMEOUT_UNIT_NANOS = 16_000_000;
   private static final long MAX_TIMEOUT_UNITS = 0xffff;
   private static final int MESSAGE_SIZE_OFFSET = 11;
@@ -51,6 +53,19 @@ record Frame(Type type, int methodId, long callId, byte[] message, ByteBuf paylo
 
   static long removeTimeout(long callId) {
     return callId & ((1L << CALL_ID_BITS) - 1);
+  }
+
+  static long markSheddable(long callId) {
+    return callId | SHEDDABLE_FLAG;
+  }
+
+  static boolean isSheddable(long callId) {
+    return (callId & SHEDDABLE_FLAG) != 0;
+  }
+
+  /** Returns {@code callId} without its timeout and its flag. */
+  static long getPlainId(long callId) {
+    return callId & (SHEDDABLE_FLAG - 1);
   }
 
   /** Returns when the call of this request, which has just arrived, will have timed out. */

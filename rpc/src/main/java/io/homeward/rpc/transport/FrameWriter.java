@@ -44,6 +44,8 @@ final class FrameWriter implements PacedStream {
   /** TLS allocates one buffer for each write, which must fit Netty's pool. */
   private static final int MAX_WRITE_BYTES = 256 << 10;
 
+  private static final int DATAGRAM_COPY_COUNT = 2;
+
   private final Channel channel;
   private final @Nullable SendBudget budget;
   private final Supplier<TcpMonitor.State> tcpState;
@@ -76,12 +78,19 @@ final class FrameWriter implements PacedStream {
     queue =
         new SendQueue(
             account,
-            /* isPaced= */ budget != null,
+            selectPacing(budget),
             (type, callId, hasTimedOut) ->
                 channel.eventLoop().execute(() -> dropListener.onDrop(type, callId, hasTimedOut)));
     // This class joins small writes, so a handler need not copy and cut them into records.
     Channels.listHandlers(channel, SslHandler.class).forEach(tls -> tls.setWrapDataSize(0));
     channel.closeFuture().addListener(_ -> discardHeldBuffers());
+  }
+
+  private static SendQueue.Pacing selectPacing(@Nullable SendBudget budget) {
+    if (budget == null) {
+      return SendQueue.Pacing.NONE;
+    }
+    return budget.isForCalls() ? SendQueue.Pacing.CALLS : SendQueue.Pacing.TRANSFERS;
   }
 
   /** Returns whether the other end has stopped reading for so long that no frame may be added. */
@@ -113,7 +122,7 @@ final class FrameWriter implements PacedStream {
     ByteBuf payload = content.payload();
     int prefixSize = Frame.getPrefixSize(content);
     int size = prefixSize + payload.readableBytes();
-    if (trySendNow(size)) {
+    if (trySendNow(callId, size)) {
       boolean isBatched = size <= MAX_COPIED_FRAME_BYTES;
       ByteBuf output = reserveBatch(isBatched ? size : prefixSize);
       Frame.writePrefix(output, type, methodId, callId, content);
@@ -127,8 +136,7 @@ final class FrameWriter implements PacedStream {
       return;
     }
     ByteBuf prefix = Frame.encodePrefix(channel.alloc(), type, methodId, callId, content);
-    queue.addFrame(
-        type, Frame.removeTimeout(callId), prefix, payload, deadlineNanos, nanoClock.getAsLong());
+    queue.addFrame(type, callId, prefix, payload, deadlineNanos, nanoClock.getAsLong());
     scheduleQueueCheck();
     requestTurns();
   }
@@ -137,7 +145,7 @@ final class FrameWriter implements PacedStream {
   void writeBytes(ByteBuf bytes) {
     if (!channel.isOpen()) {
       bytes.release();
-    } else if (getHeldBytes() == 0 && trySendNow(bytes.readableBytes())) {
+    } else if (getHeldBytes() == 0 && trySendNow(0, bytes.readableBytes())) {
       writeBuffer(bytes);
       scheduleFlush();
     } else {
@@ -146,10 +154,22 @@ final class FrameWriter implements PacedStream {
     }
   }
 
-  private boolean trySendNow(int sizeBytes) {
-    return queue.allowsBypass(sizeBytes)
+  private boolean trySendNow(long callId, int sizeBytes) {
+    boolean isPaced = queue.isPaced(callId, sizeBytes);
+    return queue.allowsBypass(isPaced)
         && channel.bytesBeforeWritable() < MAX_CHANNEL_BYTES
-        && (budget == null || budget.trySendNow(sizeBytes));
+        && (budget == null || !isPaced || budget.trySendNow(sizeBytes));
+  }
+
+  /**
+   * Returns whether a frame may leave in two datagrams now, and if so charges them to the link.
+   * Otherwise it must be written, and wait for its turn. Any thread may call it.
+   */
+  boolean tryChargeDatagrams(long callId, Envelope<? extends MessageLite> content) {
+    int sizeBytes = Frame.getPrefixSize(content);
+    return budget == null
+        || !queue.isPaced(callId, sizeBytes)
+        || budget.trySendNow(DATAGRAM_COPY_COUNT * sizeBytes);
   }
 
   long getHeldBytes() {
@@ -181,6 +201,11 @@ final class FrameWriter implements PacedStream {
   @Override
   public long getSendableBytes() {
     return channel.isWritable() && !isStalled ? getHeldBytes() : 0;
+  }
+
+  @Override
+  public long getNextFrameBytes() {
+    return Math.min(getSendableBytes(), queue.getNextFrameBytes());
   }
 
   @Override

@@ -189,7 +189,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
       throw createOverflowException();
     }
     long callId = Frame.removeTimeout(request.callId());
-    if (bypass != null && !receivedCallIds.add(callId)) {
+    if (bypass != null && !receivedCallIds.add(Frame.getPlainId(callId))) {
       request.payload().release();
       return;
     }
@@ -212,7 +212,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
       throw new CorruptedFrameException("Unexpected frame type=" + request.type());
     }
     long callId = Frame.removeTimeout(request.callId());
-    if (!receivedCallIds.add(callId)) {
+    if (!receivedCallIds.add(Frame.getPlainId(callId))) {
       return;
     }
     FrameWriter output = Objects.requireNonNull(writer);
@@ -220,7 +220,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     serveRequest(
         request,
         response -> {
-          if (DatagramBypass.fitsDatagram(response.content())) {
+          if (DatagramBypass.fitsDatagram(response.content())
+              && output.tryChargeDatagrams(callId, response.content())) {
             receiver.sendFrame(
                 session,
                 output,

@@ -335,13 +335,19 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     call.sentNanos = System.nanoTime();
     Envelope<? extends MessageLite> request = call.takeRequest();
     int methodId = call.method.id();
+    long callId = call.connectionCallId;
     // A copy's timeout is extended while its connection receives bytes.
-    long callId =
-        trafficClass != TrafficClass.BULK && node.sendsTimeouts()
-            ? Frame.addTimeout(call.connectionCallId, call.deadlineNanos - call.sentNanos)
-            : call.connectionCallId;
+    if (trafficClass != TrafficClass.BULK && node.sendsTimeouts()) {
+      callId =
+          Frame.addTimeout(
+              call.isSheddable ? Frame.markSheddable(callId) : callId,
+              call.deadlineNanos - call.sentNanos);
+    }
     QuicSession session = call.isRedundant ? node.getQuic().findSession(peer.nodeId()) : null;
-    if (session != null && bypass != null && DatagramBypass.fitsDatagram(request)) {
+    if (session != null
+        && bypass != null
+        && DatagramBypass.fitsDatagram(request)
+        && output.tryChargeDatagrams(callId, request)) {
       hasSentDatagrams = true;
       call.wasSentInDatagram = true;
       bypass.sendFrame(
@@ -380,7 +386,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void receiveFrame(Frame frame) {
-    PendingCall<?> call = calls.get(Frame.removeTimeout(frame.callId()));
+    PendingCall<?> call = calls.get(Frame.getPlainId(frame.callId()));
     if (call == null) {
       // A pong, a repeated response, or the response to a call that has timed out.
       frame.payload().release();

@@ -18,6 +18,7 @@ final class PendingCall<R extends MessageLite> {
   final RpcMethod<?, R> method;
 
   final boolean isRedundant;
+  final boolean isSheddable;
   final int requestPayloadBytes;
   final NettyRpcClient client;
 
@@ -51,6 +52,7 @@ final class PendingCall<R extends MessageLite> {
     requestPayloadBytes = request.payload().readableBytes();
     deadlineNanos = client.getScheduler().getNanoTime() + options.timeout().toNanos();
     isRedundant = options.isRedundant();
+    isSheddable = options.isSheddable();
     this.client = client;
     repeatableMessage =
         options.isRepeatable() && requestPayloadBytes == 0 ? request.message() : null;

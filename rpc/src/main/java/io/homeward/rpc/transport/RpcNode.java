@@ -329,10 +329,17 @@ public final class RpcNode implements RpcServer, AutoCloseable {
     socketTuning.configure(channel, isDistant, trafficClass);
     SendQueueBudget.Account account =
         sendQueueBudget.getAccount(peerRegion, isDistant ? 0 : peerNodeId, trafficClass);
-    if (!isDistant || !trafficClass.isPaced()) {
+    boolean carriesCalls = trafficClass == TrafficClass.CONTROL && !isForwarded;
+    if (!isDistant || !(trafficClass.isPaced() || carriesCalls)) {
       return new FrameWriter(channel, null, account);
     }
     var thread = new EventLoopScheduler(loop, WallClock.createSystemClock(Duration.ZERO));
+    if (carriesCalls) {
+      return new FrameWriter(
+          channel,
+          pacer.createCallBudget(peerRegion, peerNodeId, thread, this::sendsTimeouts),
+          account);
+    }
     return new FrameWriter(
         channel,
         isForwarded && trafficClass == TrafficClass.BULK

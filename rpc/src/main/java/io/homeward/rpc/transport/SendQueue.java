@@ -1,5 +1,6 @@
 package io.homeward.rpc.transport;
 
+import io.homeward.rpc.CallOptions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -23,6 +24,25 @@ final class SendQueue {
   private static final int MIN_URGENT_FRAME_BYTES = 8 << 10;
   private static final long MAX_URGENT_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** Which frames wait for the pacer. The others overtake them. */
+  enum Pacing {
+    NONE(0),
+    /** Those above {@link #MAX_SMALL_FRAME_BYTES}. */
+    TRANSFERS(1),
+    /**
+     * The large ones of sheddable calls, all of which are urgent. A request may need two such
+     * calls, so they wait for only a quarter of the timeout.
+     */
+    CALLS(3);
+
+    /** The multiple of its wait that must remain of a paced frame's timeout. */
+    private final int remainingTimeFactor;
+
+    Pacing(int remainingTimeFactor) {
+      this.remainingTimeFactor = remainingTimeFactor;
+    }
+  }
+
   /** Learns of a frame that will not be sent. */
   @FunctionalInterface
   interface DropListener {
@@ -37,6 +57,7 @@ final class SendQueue {
     final int chargedBytes;
     ByteBuf prefix = Unpooled.EMPTY_BUFFER;
     ByteBuf payload = Unpooled.EMPTY_BUFFER;
+    boolean isPaced;
     int sizeBytes;
     int sentBytes;
 
@@ -50,7 +71,7 @@ final class SendQueue {
   }
 
   private final SendQueueBudget.Account account;
-  private final boolean isPaced;
+  private final Pacing pacing;
   private final DropListener dropListener;
   private final Deque<Entry> overtakingEntries = new ArrayDeque<>();
   private final Deque<Entry> entries = new ArrayDeque<>();
@@ -61,9 +82,9 @@ final class SendQueue {
   private long heldBytes;
 
   /** {@code dropListener} must not call this queue. */
-  SendQueue(SendQueueBudget.Account account, boolean isPaced, DropListener dropListener) {
+  SendQueue(SendQueueBudget.Account account, Pacing pacing, DropListener dropListener) {
     this.account = account;
-    this.isPaced = isPaced;
+    this.pacing = pacing;
     this.dropListener = dropListener;
   }
 
@@ -71,14 +92,24 @@ final class SendQueue {
     return heldBytes;
   }
 
-  /** Returns whether no queued byte must precede a new frame of {@code sizeBytes}. */
-  boolean allowsBypass(int sizeBytes) {
+  /** Returns whether no queued byte must precede a new frame that {@code isPaced} or not. */
+  boolean allowsBypass(boolean isPaced) {
     return heldBytes == 0
-        || (mayOvertake(sizeBytes) && begunEntry == null && overtakingEntries.isEmpty());
+        || (mayOvertake(isPaced) && begunEntry == null && overtakingEntries.isEmpty());
   }
 
-  private boolean mayOvertake(int sizeBytes) {
-    return isPaced && sizeBytes <= MAX_SMALL_FRAME_BYTES;
+  boolean isPaced(long callId, int sizeBytes) {
+    return switch (pacing) {
+      case NONE -> false;
+      case TRANSFERS -> sizeBytes > MAX_SMALL_FRAME_BYTES;
+      case CALLS ->
+          Frame.isSheddable(callId)
+              && sizeBytes - Frame.HEADER_SIZE > CallOptions.MAX_UNSHEDDABLE_BYTES;
+    };
+  }
+
+  private boolean mayOvertake(boolean isPaced) {
+    return pacing != Pacing.NONE && !isPaced;
   }
 
   /** Queues or drops a frame, and takes ownership of its buffers. */
@@ -98,14 +129,15 @@ final class SendQueue {
     if (chargedBytes > 0 && !account.tryAcquire(chargedBytes, sizeBytes <= MAX_SMALL_FRAME_BYTES)) {
       prefix.release();
       payload.release();
-      dropListener.onDrop(type, callId, /* hasTimedOut= */ false);
+      dropListener.onDrop(type, Frame.getPlainId(callId), /* hasTimedOut= */ false);
       return;
     }
-    var entry = new Entry(type, callId, nowNanos, deadlineNanos, chargedBytes);
+    var entry = new Entry(type, Frame.getPlainId(callId), nowNanos, deadlineNanos, chargedBytes);
     entry.prefix = prefix;
     entry.payload = payload;
     entry.sizeBytes = sizeBytes;
-    (mayOvertake(sizeBytes) ? overtakingEntries : entries).add(entry);
+    entry.isPaced = isPaced(callId, sizeBytes);
+    (mayOvertake(entry.isPaced) ? overtakingEntries : entries).add(entry);
     heldBytes += sizeBytes;
   }
 
@@ -118,11 +150,24 @@ final class SendQueue {
     heldBytes += entry.sizeBytes;
   }
 
+  /** Returns the unsent bytes of the next frame. */
+  int getNextFrameBytes() {
+    Entry next = peekNextEntry();
+    return next == null ? 0 : next.sizeBytes - next.sentBytes;
+  }
+
+  private @Nullable Entry peekNextEntry() {
+    if (begunEntry != null) {
+      return begunEntry;
+    }
+    return overtakingEntries.isEmpty() ? entries.peek() : overtakingEntries.peek();
+  }
+
   /** Returns how long the next frame has waited if it is urgent, or else 0. */
   long getUrgentWaitNanos(long nowNanos) {
-    Entry next = begunEntry == null && overtakingEntries.isEmpty() ? entries.peek() : begunEntry;
+    Entry next = peekNextEntry();
     return next != null
-            && next.sizeBytes >= MIN_URGENT_FRAME_BYTES
+            && (pacing == Pacing.CALLS ? next.isPaced : next.sizeBytes >= MIN_URGENT_FRAME_BYTES)
             && next.deadlineNanos != Frame.NO_DEADLINE
             && next.deadlineNanos - next.queuedNanos < MAX_URGENT_TIMEOUT_NANOS
         ? Math.max(1, nowNanos - next.queuedNanos)
@@ -191,7 +236,7 @@ final class SendQueue {
     }
     long remainingNanos = entry.deadlineNanos - nowNanos;
     long minRemainingNanos =
-        isPaced && !mayOvertake(entry.sizeBytes) ? nowNanos - entry.queuedNanos : 0;
+        entry.isPaced ? pacing.remainingTimeFactor * (nowNanos - entry.queuedNanos) : 0;
     if (remainingNanos > minRemainingNanos) {
       return false;
     }

@@ -40,6 +40,40 @@ class LinkCoordinatorTest {
     assertThat(getFractionOfSoleSender()).isGreaterThan(0.9);
   }
 
+  @Test
+  void limitsCallsOnlyOnALinkThatHasHadAQueue() {
+    reportCalls(Duration.ofSeconds(1), 0);
+    assertThat(grantedRates[0]).isGreaterThan(100 * LINK_BYTES_PER_SECOND);
+
+    reportCalls(Duration.ofMillis(400), 0.01);
+    assertThat(grantedRates[0]).isLessThan(2 * LINK_BYTES_PER_SECOND);
+  }
+
+  /** The bytes beyond a full queue wait in so many sockets that no sender notices them. */
+  @Test
+  void lowersTheRateOfCallsForAsLongAsTheQueueStaysFull() {
+    reportCalls(Duration.ofMillis(400), 0);
+    reportCalls(Duration.ofSeconds(6), 0.1);
+
+    assertThat(grantedRates[0]).isLessThan(LINK_BYTES_PER_SECOND / 10);
+  }
+
+  private void reportCalls(Duration duration, double queueSeconds) {
+    for (long round = 0; round < duration.dividedBy(INTERVAL); round++) {
+      nowNanos += INTERVAL.toNanos();
+      long sentRate = Math.min(grantedRates[0], LINK_BYTES_PER_SECOND);
+      ShareRequest request =
+          ShareRequest.newBuilder()
+              .setSequence(++sequence)
+              .setIntervalNanos(INTERVAL.toNanos())
+              .setSentBytes(sentRate * INTERVAL.toMillis() / 1000)
+              .setCallDemand(LINK_BYTES_PER_SECOND)
+              .setQueueSeconds(queueSeconds)
+              .build();
+      grantedRates[0] = coordinator.assignShare(1, request).getCallBytesPerSecond();
+    }
+  }
+
   /** Both senders use their rates for 400 ms. */
   private void reportQueues(double firstSeconds, double secondSeconds) {
     for (int round = 0; round < 20; round++) {

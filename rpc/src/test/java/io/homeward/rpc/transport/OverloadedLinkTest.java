@@ -72,15 +72,47 @@ class OverloadedLinkTest {
     assertThat(startCall(client, isRequestLarge, longTimeout).join()).isEmpty();
   }
 
-  /** Returns the reason of the call's failure, if any. */
+  @ParameterizedTest
+  @EnumSource(names = {"REQUEST_DROPPED", "RESPONSE_DROPPED"})
+  void shedsOnlyTheControlCallsThatAllowIt(Reason expectedReason) {
+    RpcClient client = startNode(1, "usw").getClient(eventLoops.getScheduler(0));
+    startNode(2, "sin");
+    boolean isRequestLarge = expectedReason == Reason.REQUEST_DROPPED;
+    var unsheddable = new CallOptions(TrafficClass.CONTROL, Duration.ofMinutes(1));
+    var sheddable =
+        new CallOptions(
+            TrafficClass.CONTROL,
+            Duration.ofSeconds(16),
+            /* isRedundant= */ false,
+            /* isSheddable= */ true);
+    assertThat(startCall(client, isRequestLarge, unsheddable).join()).isEmpty();
+
+    List<CompletableFuture<Optional<Reason>>> calls =
+        IntStream.range(0, 1500)
+            .mapToObj(_ -> startCall(client, isRequestLarge, sheddable))
+            .toList();
+    CompletableFuture<Optional<Reason>> otherCall = startCall(client, isRequestLarge, unsheddable);
+
+    assertThat(Futures.collectAll(calls).join())
+        .contains(Optional.empty(), Optional.of(expectedReason));
+    assertThat(otherCall.join()).isEmpty();
+    assertThat(startCall(client, isRequestLarge, sheddable).join()).isEmpty();
+  }
+
   private static CompletableFuture<Optional<Reason>> startCall(
       RpcClient client, boolean isRequestLarge, Duration timeout) {
+    return startCall(client, isRequestLarge, new CallOptions(TrafficClass.READ, timeout));
+  }
+
+  /** Returns the reason of the call's failure, if any. */
+  private static CompletableFuture<Optional<Reason>> startCall(
+      RpcClient client, boolean isRequestLarge, CallOptions options) {
     var request =
         isRequestLarge
             ? new Envelope<>(Int32Value.of(0), Unpooled.wrappedBuffer(CONTENT))
             : Envelope.of(Int32Value.of(CONTENT.length));
     return client
-        .callWithPayload(2, FETCH, request, new CallOptions(TrafficClass.READ, timeout))
+        .callWithPayload(2, FETCH, request, options)
         .handle(
             (response, failure) -> {
               if (failure != null) {

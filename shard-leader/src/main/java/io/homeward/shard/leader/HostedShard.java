@@ -22,9 +22,6 @@ record HostedShard(
   /** About a second of a starved leader's work, so that accepted writes meet their deadlines. */
   private static final int MAX_LEADER_WRITE_COUNT = 8192;
 
-  private static final Envelope<ShardResponse> OVERLOADED =
-      Envelope.of(ShardResponse.newBuilder().setIsOverloaded(true).build());
-
   HostedShard(Scheduler scheduler, CompletableFuture<ShardReplica> replica) {
     this(scheduler, replica, new Semaphore(MAX_PENDING_WRITE_COUNT));
   }
@@ -43,7 +40,7 @@ record HostedShard(
   CompletableFuture<Envelope<ShardResponse>> serveWrite(ShardRequest request) {
     int pendingCount = MAX_PENDING_WRITE_COUNT - writePermits.availablePermits();
     if (pendingCount >= MAX_LEADER_WRITE_COUNT && isLeader()) {
-      return CompletableFuture.completedFuture(OVERLOADED);
+      return CompletableFuture.completedFuture(LeaderRelay.OVERLOADED);
     }
     if (!writePermits.tryAcquire()) {
       return CompletableFuture.completedFuture(Envelope.of(ShardResponse.getDefaultInstance()));

@@ -36,6 +36,10 @@ public final class LeaderRelay {
   private static final Envelope<ShardResponse> NO_ANSWER =
       Envelope.of(ShardResponse.getDefaultInstance());
 
+  /** The refusal of a write that this node has not logged. */
+  static final Envelope<ShardResponse> OVERLOADED =
+      Envelope.of(ShardResponse.newBuilder().setIsOverloaded(true).build());
+
   private final int nodeId;
   private final RpcClient rpcClient;
   private final Supplier<Leadership> getLeadership;
@@ -68,6 +72,9 @@ public final class LeaderRelay {
                 return awaitLeader(request);
               }
               // Only a logged result settles a write, since another copy of it may be on its way.
+              if (request.getCommand().hasWrite()) {
+                return CompletableFuture.completedFuture(OVERLOADED);
+              }
               boolean isClientRead = request.getQuery().getBucketId() != 0;
               return CompletableFuture.completedFuture(
                   isClientRead ? createOverloadRefusal() : NO_ANSWER);
@@ -151,10 +158,13 @@ public final class LeaderRelay {
         // that once it has sent a second copy itself, which an answer without a result causes.
         boolean isProvisional =
             copyCount > 1
-                && answer.message().getCommandResult().getStatus()
-                    == IndexStatus.INDEX_STATUS_SESSION_FENCED;
+                && (answer.message().getIsOverloaded()
+                    || answer.message().getCommandResult().getStatus()
+                        == IndexStatus.INDEX_STATUS_SESSION_FENCED);
         finish(
-            isProvisional ? Envelope.of(answer.message().toBuilder().clearKind().build()) : answer);
+            isProvisional
+                ? Envelope.of(answer.message().toBuilder().clearKind().clearIsOverloaded().build())
+                : answer);
       }
     }
 

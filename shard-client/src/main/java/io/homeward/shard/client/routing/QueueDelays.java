@@ -10,15 +10,15 @@ import java.util.Map;
 
 /** The delays that calls to the shard leaders of one home region have recently met. */
 public final class QueueDelays {
-  /** How long one late or dropped call shows that the paced connections have a queue. */
-  private static final long CONGESTION_NANOS = Duration.ofSeconds(5).toNanos();
-
   /** A link carries few large writes per second, so their samples must last longer. */
   private static final Duration LARGE_WRITE_PERIOD = Duration.ofMillis(300);
 
   private final Map<IndexQueue, DelayMeter> meters = new EnumMap<>(IndexQueue.class);
-  private boolean hasSeenCongestion;
-  private long congestedNanos;
+  private final LinkCongestion congestion;
+
+  QueueDelays(LinkCongestion congestion) {
+    this.congestion = congestion;
+  }
 
   /**
    * Records a leader's direct answer. {@code lateNanos} is its wait beyond the hedge delay, which
@@ -35,7 +35,7 @@ public final class QueueDelays {
     long totalNanos = queueNanos + 1000L * response.getServiceMicros();
     long pacedNanos = requestClass == RequestClass.SMALL ? 0 : Math.max(0, lateNanos);
     if (requestClass.getTrafficClass().isPaced() && lateNanos > 0) {
-      observeCongestion(nowNanos);
+      congestion.markCongested(LinkCongestion.PacedQueue.READS, nowNanos);
     }
     // The time of a merge depends on the listing, and says little about the load.
     boolean isTimed = request.getQuery().hasLookup() || requestClass == RequestClass.SMALL;
@@ -59,14 +59,8 @@ public final class QueueDelays {
     }
   }
 
-  void observeCongestion(long nowNanos) {
-    hasSeenCongestion = true;
-    congestedNanos = nowNanos;
-  }
-
-  /** Returns whether a late paced call more likely waits in a queue than on a broken path. */
-  boolean isCongested(long nowNanos) {
-    return hasSeenCongestion && nowNanos - congestedNanos < CONGESTION_NANOS;
+  LinkCongestion getCongestion() {
+    return congestion;
   }
 
   public DelayMeter getMeter(IndexQueue queue) {

@@ -67,6 +67,13 @@ enum RequestClass {
     };
   }
 
+  /** Returns whether {@code request} serves a client, who can be told to slow down. */
+  static boolean isSheddable(ShardRequest request) {
+    Write write = request.getCommand().getWrite();
+    return write.getMutationCase() != Write.MutationCase.MUTATION_NOT_SET
+        || request.getQuery().getBucketId() != 0;
+  }
+
   TrafficClass getTrafficClass() {
     return trafficClass;
   }

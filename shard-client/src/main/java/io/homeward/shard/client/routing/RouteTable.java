@@ -70,7 +70,8 @@ final class RouteTable implements Cancellable {
   }
 
   QueueDelays getQueueDelays(String homeRegion) {
-    return queueDelaysByRegion.computeIfAbsent(homeRegion, _ -> new QueueDelays());
+    return queueDelaysByRegion.computeIfAbsent(
+        homeRegion, _ -> new QueueDelays(sharedPolls.getCongestion(homeRegion)));
   }
 
   /** Asks {@code nodeId} for the leaders that it knows, and for its clocks. */

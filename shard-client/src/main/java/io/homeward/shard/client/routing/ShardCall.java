@@ -29,8 +29,8 @@ final class ShardCall {
   /** The latency estimate can exceed a request's deadline, which would leave it one attempt. */
   private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** The delay that an overloaded leader's refusal counts as. It exceeds admission's target. */
-  private static final long REFUSAL_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  /** With less time left, another attempt at an overloaded leader would end without an answer. */
+  private static final long MIN_OVERLOADED_RETRY_NANOS = Duration.ofMillis(1500).toNanos();
 
   private final RpcClient rpcClient;
   private final Scheduler scheduler;
@@ -40,6 +40,7 @@ final class ShardCall {
   private final CompletableFuture<Envelope<ShardResponse>> result = new CompletableFuture<>();
   private Cancellable timer = () -> {};
   private ShardRequest firstRequest = ShardRequest.getDefaultInstance();
+  private ShardRequest lastRequest = ShardRequest.getDefaultInstance();
   private long startNanos;
 
   /** The node that has the last attempt, while that is unanswered and not waiting for a pacer. */
@@ -52,6 +53,12 @@ final class ShardCall {
   private int primaryAttempt = 1;
 
   private int timedAttemptCount;
+
+  /** The attempts that a send queue has dropped before they could have an effect. */
+  private int droppedAttemptCount;
+
+  /** The attempts that an overloaded leader has refused. */
+  private int refusedAttemptCount;
 
   /** Whether the leader refused the last attempt, so that a relay would only add to its load. */
   private boolean isLeaderOverloaded;
@@ -70,8 +77,8 @@ final class ShardCall {
   }
 
   /**
-   * The result fails with {@code UNAVAILABLE}, and never before the deadline. If a send queue is
-   * too long and the request has had no effect, it fails with {@code OVERLOADED}.
+   * The result fails with {@code UNAVAILABLE}, and never before the deadline. If every attempt was
+   * dropped by a send queue or refused by an overloaded leader, it fails with {@code OVERLOADED}.
    */
   CompletableFuture<Envelope<ShardResponse>> start() {
     route.observeCall();
@@ -90,7 +97,12 @@ final class ShardCall {
     long sentNanos = scheduler.getNanoTime();
     if (sentNanos - deadlineNanos >= 0) {
       route.observeTimeout(firstRequest, startNanos, sentNanos);
-      result.completeExceptionally(IndexException.createShardTimeout(route.getShardId()));
+      result.completeExceptionally(
+          refusedAttemptCount > 0 && isEveryAttemptShed()
+              ? new IndexException(
+                  IndexStatus.INDEX_STATUS_OVERLOADED,
+                  "Index shard %d is overloaded".formatted(route.getShardId()))
+              : IndexException.createShardTimeout(route.getShardId()));
       return;
     }
     long timeoutNanos = deadlineNanos - sentNanos;
@@ -107,17 +119,18 @@ final class ShardCall {
         new CallOptions(
             route.selectTrafficClass(request, requestClass),
             Duration.ofNanos(deadlineNanos - sentNanos),
-            /* isRedundant= */ true);
+            /* isRedundant= */ true,
+            RequestClass.isSheddable(request));
     scheduleAttempt(
         Math.min(route.getHedgeDelayNanos(), MAX_HEDGE_DELAY_NANOS)
             + requestClass.getExtraDelayNanos()
             + timedAttemptCount * RETRY_DELAY_NANOS);
+    lastRequest = request;
     lastNodeId = nodeId;
     isLeaderOverloaded = false;
     int attempt = ++attemptCount;
     // Only the hedge of a lookup avoids the pacer, and so helps even if its node is alive.
-    boolean isPacedLookup = requestClass != RequestClass.SMALL && request.getQuery().hasLookup();
-    holderNodeId = isPacedLookup ? NO_NODE : nodeId;
+    holderNodeId = hasInlineBytes(request) ? NO_NODE : nodeId;
     rpcClient
         .callWithPayload(nodeId, IndexMethods.CALL_SHARD, Envelope.of(request), options)
         .whenComplete(
@@ -129,6 +142,14 @@ final class ShardCall {
             });
   }
 
+  private static boolean hasInlineBytes(ShardRequest request) {
+    return request.getQuery().getLookup().getMaxInlineBytes() > 0;
+  }
+
+  private boolean isEveryAttemptShed() {
+    return droppedAttemptCount + refusedAttemptCount == attemptCount;
+  }
+
   /** Refuses a call that a send queue has dropped, since another attempt would meet that queue. */
   private void handleDrop(ShardRequest request, long sentNanos, RpcException.Reason reason) {
     boolean isUnsent = reason == RpcException.Reason.REQUEST_DROPPED;
@@ -136,8 +157,11 @@ final class ShardCall {
       return;
     }
     route.observeDrop(request, sentNanos, scheduler.getNanoTime());
-    // The next attempt of a lookup omits its bytes, and an earlier one may still be answered.
-    if (attemptCount == 1 && (request.hasCommand() ? isUnsent : !request.getQuery().hasLookup())) {
+    if (isUnsent || !request.hasCommand()) {
+      droppedAttemptCount++;
+    }
+    // The next attempt of a lookup omits its bytes.
+    if (droppedAttemptCount == attemptCount && (attemptCount > 1 || !hasInlineBytes(request))) {
       timer.cancel();
       result.completeExceptionally(
           new IndexException(
@@ -171,7 +195,9 @@ final class ShardCall {
                   route.getWriteDelay(),
                   lateNanos,
                   nowNanos);
-          if (requestClass == RequestClass.SMALL) {
+          boolean hasWaitedForLink =
+              route.observeLinkWait(request, response.message(), lateNanos, nowNanos);
+          if (requestClass == RequestClass.SMALL && !hasWaitedForLink) {
             route.observeLatency(sentNanos, endNanos);
           }
         }
@@ -195,7 +221,8 @@ final class ShardCall {
       }
       if (response.message().getIsOverloaded()) {
         route.observeAnswer(nodeId, nowNanos);
-        route.getWriteDelay().addSample(REFUSAL_DELAY_NANOS, nowNanos);
+        route.observeRefusal(request, nowNanos);
+        refusedAttemptCount++;
       }
     }
     if (attempt == attemptCount) {
@@ -208,7 +235,11 @@ final class ShardCall {
     // An empty response comes from a node that is overloaded or knows no leader.
     boolean isRefused = response != null && !response.message().hasLeader();
     isLeaderOverloaded = response != null && response.message().getIsOverloaded();
-    if (!isRefused && attemptCount - primaryAttempt + 1 < route.getHostNodeIds().size()) {
+    long remainingNanos = deadlineNanos - scheduler.getNanoTime();
+    if (isLeaderOverloaded && isEveryAttemptShed() && remainingNanos < MIN_OVERLOADED_RETRY_NANOS) {
+      // A relay of an earlier release may have sent another copy, which is valid until then.
+      scheduleAttempt(remainingNanos);
+    } else if (!isRefused && attemptCount - primaryAttempt + 1 < route.getHostNodeIds().size()) {
       sendAttempt();
     } else {
       scheduleAttempt(RETRY_DELAY_NANOS);
@@ -226,7 +257,8 @@ final class ShardCall {
     long nowNanos = scheduler.getNanoTime();
     boolean isRelayed = attemptCount > primaryAttempt && holderNodeId != NO_NODE;
     if (nowNanos - deadlineNanos < 0
-        && route.isWaitingForLink(holderNodeId, firstRequest, nowNanos)) {
+        && (route.isWaitingForLink(holderNodeId, lastRequest, nowNanos)
+            || (droppedAttemptCount > 0 && holderNodeId != NO_NODE))) {
       scheduleAttempt(RETRY_DELAY_NANOS);
     } else if (nowNanos - deadlineNanos >= 0 || route.tryHedge(holderNodeId, isRelayed, nowNanos)) {
       timedAttemptCount++;

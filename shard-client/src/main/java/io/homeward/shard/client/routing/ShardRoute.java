@@ -9,7 +9,11 @@ import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.consensus.LogPosition;
 import io.homeward.protocol.index.ShardLeader;
 import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.index.ShardResponse;
+import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.TrafficClass;
+import io.homeward.shard.api.IndexQueue;
+import io.homeward.shard.client.routing.LinkCongestion.PacedQueue;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +34,12 @@ final class ShardRoute {
 
   /** A full send queue drops at once. This exceeds admission's target. */
   private static final long MIN_DROP_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A call that is this late has waited for more than a retransmission. */
+  private static final long MIN_CONGESTED_LATE_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** The delay that an overloaded leader's refusal counts as. It exceeds admission's target. */
+  private static final long REFUSAL_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final int shardId;
   private final String homeRegion;
@@ -229,14 +239,48 @@ final class ShardRoute {
     }
   }
 
-  /** Counts a call whose request or response a send queue has dropped as delay. */
+  /**
+   * Counts a call whose request or response a send queue has dropped as delay. That excludes large
+   * commits and lookups, since the small ones of the same flow overtake them.
+   */
   void observeDrop(ShardRequest request, long sentNanos, long nowNanos) {
-    queueDelays.observeCongestion(nowNanos);
-    queueDelays.observeDelay(
-        request,
-        RequestClass.classify(request),
-        Math.max(nowNanos - sentNanos, MIN_DROP_DELAY_NANOS),
-        nowNanos);
+    PacedQueue queue = LinkCongestion.findQueue(request);
+    if (queue != null) {
+      queueDelays.getCongestion().markCongested(queue, nowNanos);
+    }
+    if (queue == null || queue == PacedQueue.READS) {
+      queueDelays.observeDelay(
+          request,
+          RequestClass.classify(request),
+          Math.max(nowNanos - sentNanos, MIN_DROP_DELAY_NANOS),
+          nowNanos);
+    }
+  }
+
+  /** Counts a leader's refusal as delay. That of a costly batch says nothing about small writes. */
+  void observeRefusal(ShardRequest request, long nowNanos) {
+    if (request.getCommand().getWrite().getDeleteObjects().getObjectsCount() > 1) {
+      queueDelays.getMeter(IndexQueue.LARGE_WRITES).addSample(REFUSAL_DELAY_NANOS, nowNanos);
+    } else {
+      writeDelay.addSample(REFUSAL_DELAY_NANOS, nowNanos);
+    }
+  }
+
+  /** Returns whether a large commit or response has waited for the pacer, and records that. */
+  boolean observeLinkWait(
+      ShardRequest request, ShardResponse response, long lateNanos, long nowNanos) {
+    if (lateNanos - 1000L * response.getServiceMicros() < MIN_CONGESTED_LATE_NANOS) {
+      return false;
+    }
+    PacedQueue queue = LinkCongestion.findQueue(request);
+    if (queue == null
+        || (queue == PacedQueue.LARGE_QUERIES
+            && Math.max(request.getSerializedSize(), response.getSerializedSize())
+                <= CallOptions.MAX_UNSHEDDABLE_BYTES)) {
+      return false;
+    }
+    queueDelays.getCongestion().markCongested(queue, nowNanos);
+    return true;
   }
 
   /**
@@ -244,9 +288,10 @@ final class ShardRoute {
    * there too, and double the bytes.
    */
   boolean isWaitingForLink(int nodeId, ShardRequest request, long nowNanos) {
-    return queueDelays.isCongested(nowNanos)
-        && nodeId == getPreferredNodeId()
-        && RequestClass.classify(request).getTrafficClass().isPaced();
+    PacedQueue queue = LinkCongestion.findQueue(request);
+    return queue != null
+        && queueDelays.getCongestion().isCongested(queue, nowNanos)
+        && nodeId == getPreferredNodeId();
   }
 
   void observeLatency(long sentNanos, long receivedNanos) {

@@ -8,11 +8,17 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Lets the routers of one process share the answers to their polls of idle shards, so that a node
- * polls each leader once and not once per thread. Thread-safe.
+ * polls each leader once and not once per thread. They also share what they learn about their
+ * links. Thread-safe.
  */
 public final class SharedPolls {
   private final List<RouteTable> tables = new CopyOnWriteArrayList<>();
   private final Map<Integer, RouteTable> pollersByNodeId = new ConcurrentHashMap<>();
+  private final Map<String, LinkCongestion> congestionByRegion = new ConcurrentHashMap<>();
+
+  LinkCongestion getCongestion(String homeRegion) {
+    return congestionByRegion.computeIfAbsent(homeRegion, _ -> new LinkCongestion());
+  }
 
   void addTable(RouteTable table) {
     tables.add(table);

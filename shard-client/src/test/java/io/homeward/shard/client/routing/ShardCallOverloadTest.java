@@ -12,6 +12,7 @@ import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.IndexStatus;
 import io.homeward.protocol.index.ShardLeader;
 import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.index.ShardResponse;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.Envelope;
 import io.homeward.rpc.RpcClient;
@@ -21,7 +22,6 @@ import io.homeward.rpc.RpcMethod;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.shard.api.IndexException;
 import io.homeward.shard.api.IndexQueue;
-import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +37,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ShardCallOverloadTest {
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private record Attempt(TrafficClass trafficClass, CompletableFuture<?> response) {}
+  private record Attempt(CallOptions options, CompletableFuture<Object> response) {
+    TrafficClass trafficClass() {
+      return options.trafficClass();
+    }
+  }
 
   private final class RecordingClient implements RpcClient {
     @Override
@@ -49,9 +53,11 @@ class ShardCallOverloadTest {
     public <Q extends MessageLite, R extends MessageLite>
         CompletableFuture<Envelope<R>> callWithPayload(
             int nodeId, RpcMethod<Q, R> method, Envelope<Q> request, CallOptions options) {
-      var response = new CompletableFuture<Envelope<R>>();
-      attempts.add(new Attempt(options.trafficClass(), response));
-      return response;
+      var response = new CompletableFuture<Object>();
+      attempts.add(new Attempt(options, response));
+      @SuppressWarnings("unchecked") // The tests answer only calls to shards.
+      CompletableFuture<Envelope<R>> result = response.thenApply(each -> (Envelope<R>) each);
+      return result;
     }
 
     @Override
@@ -87,7 +93,7 @@ class ShardCallOverloadTest {
 
   private final SimulatedScheduler scheduler = new SimulatedScheduler();
   private final List<Attempt> attempts = new ArrayList<>();
-  private final QueueDelays delays = new QueueDelays();
+  private final QueueDelays delays = new QueueDelays(new LinkCongestion());
   private final ShardRoute route = createRoute();
 
   @Test
@@ -153,33 +159,97 @@ class ShardCallOverloadTest {
   }
 
   @Test
-  void pacesNoSmallCommit() {
-    assertPacingOfManyCommits(100);
+  void letsTheLinkShedOnlyTheCallsOfClients() {
+    var catalogRequest = ShardRequest.newBuilder();
+    catalogRequest.getQueryBuilder().getCatalogBuilder();
+
+    var _ = startCall(createCommit(7000));
+    var _ = startCall(createLookup());
+    var _ = startCall(catalogRequest.build());
+
+    assertThat(attempts).map(Attempt::trafficClass).containsOnly(TrafficClass.CONTROL);
+    assertThat(attempts)
+        .map(attempt -> attempt.options().isSheddable())
+        .containsExactly(true, true, false);
   }
 
-  /** Unpaced commits wait in the sockets, where nothing can drop them once they have expired. */
   @Test
-  @KnownBug(failureMessage = "pacing of the last commit")
-  void pacesCommitsThatAreLargeAndMany() {
-    assertPacingOfManyCommits(7000);
+  void refusesAHedgedCommitOnceAllItsAttemptsAreDroppedAndSlowsNoSmallOne() {
+    CompletableFuture<?> result = startCall(createCommit(7000));
+    scheduler.runUntil(() -> attempts.size() == 2, Duration.ofSeconds(3));
+
+    attempts
+        .getFirst()
+        .response()
+        .completeExceptionally(new RpcException(Reason.REQUEST_DROPPED, "test"));
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(result).isNotDone();
+    failLastAttempt(Reason.REQUEST_DROPPED);
+
+    assertThat(getDelayNanos(IndexQueue.WRITES)).isZero();
+    assertThat(getStatus(result)).isEqualTo(IndexStatus.INDEX_STATUS_OVERLOADED);
+    assertThat(attempts).hasSize(2);
   }
 
-  private void assertPacingOfManyCommits(int commitBytes) {
+  @ParameterizedTest
+  @ValueSource(ints = {100, 7000})
+  void hedgesOnlySmallCommitsWhileLargeOnesAreDropped(int commitBytes) {
+    var _ = startCall(createCommit(7000));
+    failLastAttempt(Reason.REQUEST_DROPPED);
+    attempts.clear();
+
+    getStatus(startCall(createCommit(commitBytes)));
+
+    assertThat(attempts.size() > 1).isEqualTo(commitBytes == 100);
+  }
+
+  @Test
+  void refusesALookupWhoseResponseWasDropped() {
+    CompletableFuture<?> result = startCall(createLookup());
+
+    failLastAttempt(Reason.RESPONSE_DROPPED);
+
+    assertThat(getStatus(result)).isEqualTo(IndexStatus.INDEX_STATUS_OVERLOADED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesABatchDeletionIfTheLeaderHasRefusedEveryAttempt(boolean isFirstAttemptLost) {
+    CompletableFuture<?> result = startCall(createBatchDeletion());
+    if (isFirstAttemptLost) {
+      failLastAttempt(Reason.CONNECTION_LOST);
+    }
+
+    while (!result.isDone()) {
+      scheduler.runFor(Duration.ofMillis(180));
+      attempts
+          .getLast()
+          .response()
+          .complete(Envelope.of(ShardResponse.newBuilder().setIsOverloaded(true).build()));
+      assertThat(route.getWriteDelay().getNanos(scheduler.getNanoTime())).isZero();
+    }
+
+    assertThat(getStatus(result))
+        .isEqualTo(
+            isFirstAttemptLost
+                ? IndexStatus.INDEX_STATUS_UNAVAILABLE
+                : IndexStatus.INDEX_STATUS_OVERLOADED);
+  }
+
+  private static ShardRequest createCommit(int commitBytes) {
     var request = ShardRequest.newBuilder();
     request
         .getCommandBuilder()
         .getWriteBuilder()
         .getPutObjectBuilder()
         .setKey("k".repeat(commitBytes));
+    return request.build();
+  }
 
-    for (int count = 0; count < 1000; count++) {
-      var _ = startCall(request.build());
-    }
-
-    assertThat(attempts.getFirst().trafficClass().isPaced()).isFalse();
-    assertThat(attempts.getLast().trafficClass().isPaced())
-        .as("pacing of the last commit")
-        .isEqualTo(commitBytes > 1000);
+  private static ShardRequest createLookup() {
+    var request = ShardRequest.newBuilder();
+    request.getQueryBuilder().setBucketId(1).getLookupBuilder();
+    return request.build();
   }
 
   private CompletableFuture<?> startCall(ShardRequest request) {
