@@ -50,8 +50,7 @@ The aim was 90%. The remaining calls for checkpoints, the frames' overhead and t
 Commit 5c02d5da paced commits over 2 KiB as reads, once an event loop sent 16 KiB of them per second. An independent test then
 showed that 100 such uploads per second, 4% of a 50 Mbps link, got `SlowDown` beside 50 downloads. So did the gateway's plain uploads,
 since that wait entered the delay by which all writes are admitted. That needs no overload, so it was worse than the collapse that the
-change had fixed. The next attempt should give these commits their own class, served before reads, and their own meter.
-`ShardCallOverloadTest.pacesCommitsThatAreLargeAndMany` is expected to fail until then.
+change had fixed. [The next attempt](limits-of-links-and-shards.md) serves these commits before reads.
 
 ## Options that were rejected without a measurement
 
