@@ -505,11 +505,9 @@ public final class Gateway implements ObjectStore {
             .distinct()
             .filter(region -> !snapshot.getShards(region).isEmpty())
             .toList();
-    List<String> reachableHomes = homeRegions.stream().filter(index::isReachable).toList();
+    Readiness readiness = Readiness.assessReads(snapshot, homeRegions, index);
     List<String> writableHomes = uploads.maintainSessions(snapshot, homeRegions);
-    readReadiness = new Readiness(homeRegions, reachableHomes);
-    uploadReadiness =
-        new Readiness(
-            homeRegions, reachableHomes.stream().filter(writableHomes::contains).toList());
+    readReadiness = readiness;
+    uploadReadiness = readiness.restrictTo(writableHomes);
   }
 }

@@ -8,7 +8,6 @@ import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.gateway.Gateway;
 import io.homeward.gateway.Readiness;
 import io.homeward.objectapi.ObjectStoreException.Reason;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +26,6 @@ class ReadinessSimulationTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "ready for reads of every home")
   void requiresNoHomeWithoutBuckets() {
     cluster.await(operator.failOver("fra"));
     cluster.listNodes("sin").forEach(SimulatedNode::crash);
@@ -42,7 +40,6 @@ class ReadinessSimulationTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "ready for reads without a lease")
   void isNotReadyInAnIsolatedHomeWithoutItsLease() {
     CheckedClient client = operator.connect("sin");
     cluster.invariants.standbys.forgetStandbys();

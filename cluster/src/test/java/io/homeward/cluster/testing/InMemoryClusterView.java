@@ -19,6 +19,7 @@ public final class InMemoryClusterView implements ClusterView {
   private volatile ClusterSnapshot snapshot;
   private volatile boolean isMapAvailable = true;
   private volatile boolean isConfirmed;
+  private volatile boolean mayServeHome = true;
   private final Queue<Consumer<ClusterMap.Builder>> unseenChanges = new ConcurrentLinkedQueue<>();
 
   public InMemoryClusterView(ClusterMap map) {
@@ -44,6 +45,15 @@ public final class InMemoryClusterView implements ClusterView {
   @Override
   public boolean isConfirmedWithin(Duration age) {
     return isConfirmed;
+  }
+
+  public void setMayServeHome(boolean mayServeHome) {
+    this.mayServeHome = mayServeHome;
+  }
+
+  @Override
+  public boolean mayServeHome() {
+    return mayServeHome;
   }
 
   /** Like {@link #update}, for a committed change that this copy lacks until its next refresh. */

@@ -137,6 +137,14 @@ public interface IndexClient {
     return hasAnyShardAnsweredWithin(homeRegion, Deadlines.UNREACHABLE_SILENCE);
   }
 
+  /**
+   * Returns whether every reachable shard of {@code homeRegion} refuses the buckets that need a
+   * {@link io.homeward.cluster.view.BucketLease}.
+   */
+  default boolean lacksBucketLease(String homeRegion) {
+    return false;
+  }
+
   boolean hasAnyShardAnsweredWithin(String homeRegion, Duration age);
 
   /** Returns whether the shard's leader has answered within {@code age}. It is asked every 2 s. */

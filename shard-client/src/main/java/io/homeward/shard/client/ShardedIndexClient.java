@@ -268,6 +268,13 @@ public final class ShardedIndexClient implements IndexClient {
   }
 
   @Override
+  public boolean lacksBucketLease(String homeRegion) {
+    return getSnapshot().getShards(homeRegion).stream()
+        .filter(shard -> hasAnsweredWithin(shard.getId(), Deadlines.UNREACHABLE_SILENCE))
+        .allMatch(shard -> router.lacksBucketLease(shard.getId()));
+  }
+
+  @Override
   public boolean hasAnsweredWithin(int shardId, Duration age) {
     return router.hasAnsweredWithin(shardId, age);
   }

@@ -127,6 +127,7 @@ final class ShardReplica {
         && !leaderService.isRecovering()
         && loop.router().getClusterView().mayServeHome()) {
       WriteProposer.readLeaderTime(group).map(this::addNanos).ifPresent(leader::setTime);
+      leader.setLacksBucketLease(lacksBucketLease());
       stateMachine
           .findLastCommit()
           .map(commit -> commit.toBuilder().setSegmentId(group.getSegmentId(commit.getTerm())))
@@ -168,22 +169,36 @@ final class ShardReplica {
             ? request.getQuery().getBucketId()
             : request.getCommand().getWrite().getBucketId();
     if (!mayServeBucket(bucketId)) {
-      // The caller sends the request again until its deadline.
-      return CompletableFuture.completedFuture(
-          Envelope.of(ShardResponse.newBuilder().setLeader(describeLeader()).build()));
+      return CompletableFuture.completedFuture(createRefusal());
     }
     return leaderService
         .serveRequest(request)
         .thenApply(
             response ->
-                new Envelope<>(
-                    response.message().setLeader(describeLeader()).build(), response.payload()));
+                // A write that has outlasted the lease may be lost with this home.
+                request.hasCommand() && !mayServeBucket(bucketId)
+                    ? createRefusal()
+                    : new Envelope<>(
+                        response.message().setLeader(describeLeader()).build(),
+                        response.payload()));
+  }
+
+  /** The caller sends the request again until its deadline. */
+  private Envelope<ShardResponse> createRefusal() {
+    return Envelope.of(ShardResponse.newBuilder().setLeader(describeLeader()).build());
   }
 
   private boolean mayServeBucket(long bucketId) {
     ClusterView view = loop.router().getClusterView();
     return (bucketId == 0 || view.mayServeHome())
         && (!stateMachine.needsLease(bucketId) || BucketLease.isHeld(view, bucketId));
+  }
+
+  private boolean lacksBucketLease() {
+    ClusterView view = loop.router().getClusterView();
+    return view.getSnapshot().featureVersion() >= FeatureVersion.V5
+        && view.getSnapshot().getHomeRegionNames().size() > 1
+        && !view.isConfirmedWithin(BucketLease.DURATION);
   }
 
   /** A gateway sends {@code connected_time} with its writes once it has such a reading. */

@@ -255,6 +255,12 @@ public final class IndexRouter implements ShardRouter, AutoCloseable {
     return findClock(shardId).filter(clock -> clock.hasSampleSince(oldestNanos)).isPresent();
   }
 
+  /** Returns whether the shard's leader refuses the buckets that need a lease. */
+  public boolean lacksBucketLease(int shardId) {
+    ShardRoute route = routes.findRoute(shardId);
+    return route != null && route.lacksBucketLease();
+  }
+
   private CompletableFuture<List<ByteRange>> collectOwnedRanges(
       int shardId, OwnedRangesRequest.Builder request, List<ByteRange> ranges) {
     request.setStartOffset(ranges.isEmpty() ? 0 : ranges.getLast().getOffset() + 1);

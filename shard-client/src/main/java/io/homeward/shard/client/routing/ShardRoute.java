@@ -54,6 +54,7 @@ final class ShardRoute {
   private final ShardClock clock = new ShardClock();
   private List<Integer> hostNodeIds;
   private int leaderNodeId;
+  private boolean lacksBucketLease;
 
   private @Nullable LogPosition lastCommit;
   private @Nullable LogPosition supersededCommit;
@@ -96,6 +97,11 @@ final class ShardRoute {
     Optional<LogPosition> commit = Optional.ofNullable(supersededCommit);
     supersededCommit = null;
     return commit;
+  }
+
+  /** Returns what the leader has said in its latest answer. */
+  boolean lacksBucketLease() {
+    return lacksBucketLease;
   }
 
   List<Integer> getHostNodeIds() {
@@ -155,6 +161,7 @@ final class ShardRoute {
     }
     if (leader.hasTime()) {
       clock.addSample(leader.getTime(), sentNanos, receivedNanos);
+      lacksBucketLease = leader.getLacksBucketLease();
       relayNodeId = 0;
       if (lastCommit == null) {
         lastCommit = LogPosition.getDefaultInstance();
