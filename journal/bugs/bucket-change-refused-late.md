@@ -13,10 +13,12 @@ answering sooner would let a refused change apply later. A self-copy's attempts 
 for the proposal, which would fail the other changes of its batch.
 
 **A first version failed.** Only a proposal extended the deadline. On a congested link of 1 Mbps, the client tests' change of a notification configuration was refused three times while it made progress.
-A request that is a second old now reads the map every second, and each answer extends its deadline.
+A request that is a second old now reads the map every second.
 
-**Cost.** Those reads. A shard that does not confirm while the map's leader answers still delays the 503 by 8 s. If home is lost over a second into a request, the 503 comes within 5 s of the loss, as it
+**A second version let each answer extend the deadline.** A shard that did not confirm then delayed the 503 to 8 s, as a review by a model noted. Now only an answer that took over 470 ms does, since the
+steps of a change fit into the deadline on a faster link.
+
+**Cost.** Those reads. A change that meets an election of over 4 s gets a 503, as an upload does. On a congested link, a shard that does not confirm still delays the 503 by 8 s, and if home is lost, the 503 comes within 5 s of the loss, as it
 does [under backpressure](refusal-counted-from-the-loss-of-home.md), which stays open.
 
-**Tests.** `BucketDeadlineTest`, `CopyRaceTest.startsNoAttemptBeyondTheRequestsDeadline`. `BucketDeadlineTest.refusesInTimeIfAShardDoesNotConfirmTheChange` is a `@KnownBug`:
-the change has no answer after 5 s, since each answer of the map's leader extends its deadline.
+**Tests.** `BucketDeadlineTest`, `CopyRaceTest.startsNoAttemptBeyondTheRequestsDeadline`. `BucketDeadlineTest.refusesInTimeIfAShardDoesNotConfirmTheChange` failed with the second version.

@@ -8,7 +8,6 @@ import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.bucket.BucketClient;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.common.Deadlines;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -29,7 +28,6 @@ class BucketDeadlineTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "answer within 5 s")
   void refusesInTimeIfAShardDoesNotConfirmTheChange() {
     cluster.shards.unreachableShardIds.add(1);
 

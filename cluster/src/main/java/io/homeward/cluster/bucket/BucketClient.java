@@ -24,7 +24,7 @@ public interface BucketClient {
 
   /**
    * Runs {@code request} with a client whose calls fail with {@code UNAVAILABLE} after {@code
-   * timeout}, or later while the map's leader answers. No proposal applies afterwards.
+   * timeout}, or later while the link is congested. No proposal applies afterwards.
    */
   <T> CompletableFuture<T> runWithin(
       Duration timeout, Function<BucketClient, CompletableFuture<T>> request);

@@ -13,13 +13,16 @@ import java.util.function.Function;
 
 /**
  * Limits the time of one request that takes several steps, some of which change the map. The
- * request fails at its deadline only if the map's leader is silent, since the steps can be slow on
- * a congested link. It then has no proposal that could still apply, and makes no further one (I3).
- * Use it on the scheduler of the updater.
+ * request fails at its deadline unless the map's leader answers slowly, which shows that the steps
+ * wait for a congested link. It then has no proposal that could still apply, and makes no further
+ * one (I3). Use it on the scheduler of the updater.
  */
 final class ChangeDeadline {
-  /** A request that is older than this reads the map at this period, to learn of a silence. */
+  /** A request that is older than this reads the map at this period, to measure the link. */
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+
+  /** With a faster read, the round trips of a request fit into its deadline. */
+  private static final Duration MIN_CONGESTED_READ_TIME = Deadlines.GIVE_UP.dividedBy(10);
 
   private final Scheduler scheduler;
   private final Cancellable probeTimer;
@@ -33,12 +36,7 @@ final class ChangeDeadline {
     this.scheduler = scheduler;
     deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
     timer = scheduler.schedule(timeout, this::checkDeadline);
-    probeTimer =
-        scheduler.scheduleRepeatedly(
-            PROBE_INTERVAL,
-            () ->
-                Futures.completeOn(scheduler, groupClient.refresh())
-                    .thenRun(() -> extendDeadline(Deadlines.GIVE_UP)));
+    probeTimer = scheduler.scheduleRepeatedly(PROBE_INTERVAL, () -> probeLink(groupClient));
   }
 
   /** Returns the outcome of {@code request}, or a failure once it has expired. */
@@ -75,6 +73,17 @@ final class ChangeDeadline {
                   failIfSettled();
                 }));
     return change;
+  }
+
+  private void probeLink(MapGroupClient groupClient) {
+    long startNanos = scheduler.getNanoTime();
+    Futures.completeOn(scheduler, groupClient.refresh())
+        .thenRun(
+            () -> {
+              if (scheduler.getNanoTime() - startNanos >= MIN_CONGESTED_READ_TIME.toNanos()) {
+                extendDeadline(Deadlines.GIVE_UP);
+              }
+            });
   }
 
   private void extendDeadline(Duration minRemainingTime) {
