@@ -18,5 +18,5 @@ not for other parts, so concurrent parts still take one round trip.
 
 Such a change commits in the map's group, and an upload in a shard, so neither sees the other. For up to 3.4 s after the close, the change can
 follow its client's next upload. The gateway checks the connection before it sends the proposal, and a second check would leave the same race.
-The order needs every shard of the bucket to hold its writes from before that check until the map's answer. Each change of a bucket would then stop all its uploads for
-two round trips, or until the deadline if its gateway dies. That was not built. `RevocationTest.neverAppliesAProposalAfterItsClientHasLeft` is the expected failure.
+The order needs every shard of the bucket to hold its writes from before that check until the map's answer.
+[That was built, and dropped](abandoned-bucket-change-applied-late.md). `RevocationTest.neverAppliesAProposalAfterItsClientHasLeft` is the expected failure.
