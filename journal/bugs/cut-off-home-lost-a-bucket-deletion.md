@@ -14,5 +14,13 @@ each bucket that its own copy shows as closing or deleted. The map's leader late
 **Tests.** `LostCommitsTest.closesABucketWhoseDeletionIsStillRunningAlthoughTheMapHasNoLeader`, which was an expected failure, `anotherHomeRefusesWritesOnceItsOwnMapShowsTheDeletion`
 and `LostHomeTest.deletesABucketOnlyOnceItsHomeHasSavedTheAttempt`.
 
-**What remains.** Nodes whose map copies are rolled back too, and which reach no node that knows of the deletion, have the same input as if there had been none. They also need a
-[lease](../decisions/home-lease.md) from a region that lacks it. `refusesMapsWithADeletedBucketAlthoughTheMapHasNoLeader` stays the expected failure.
+## If the map copies are rolled back too
+
+Such a home needs a [lease](../decisions/home-lease.md) before it serves. A simulation showed that it got one from a region that knew of the deletion, before that region's map had arrived. A grant now names the grantor's
+map version, and counts only once the node has the first version that this grantor has named to its process. A storage node names none, because nobody adopts its copy. That can delay the first lease after a start by a second.
+The test is `HomeLeaseTest.aRestoredHomeGetsNoLeaseBeforeItHasTheGrantorsMap`.
+
+**What remains cannot be fixed.** It takes a region that has missed the deletion and still reaches nobody who knows of it, or a home that needs no lease. The rolled-back home then has the same disks and messages as if the
+map's regions had been destroyed before any deletion, which it must outlast. Only the deletion could prevent that state, by waiting for most nodes of every region. No bucket could then be deleted while any region is away,
+and the map is spread over three regions so that buckets can change then. Refusing writes until the map's leader answers [was built, and failed](resume-fenced-with-a-stale-map.md).
+`refusesMapsWithADeletedBucketAlthoughTheMapHasNoLeader` stays the expected failure.

@@ -24,10 +24,31 @@ neighbours' lease, so a rolling restart during a partition costs nothing.
 
 **Cost.**
 
-- A home stops after 9 minutes without any other region, and at once if all its index nodes restart meanwhile. A home with most of the map's voters cannot be removed, and is exempt.
+- A home stops after 9 minutes without any other region, and at once if all its index nodes restart meanwhile. A home with most of the map's voters is [mostly exempt](../bugs/home-with-most-voters-had-no-lease.md).
   With two regions in all, the loss of the first therefore stops the second, and `membership.requires_home_lease` exists for that case.
 - A removal takes up to 10 minutes, and so does a forced failover between only two homes.
 - Each index node calls every node once in 30 s. A request costs one comparison of references, and in a removable home one reading of the monotonic clock.
 
-**What remains.** A home and another region that are both removed by force, both run and reach each other get the same messages as after the destruction of all other regions.
-`HomeLeaseTest.stopsARemovedHomeThatStillReachesAnotherRemovedRegion` is the expected failure. A removal below feature version 5 does not wait, and neither does a home that had most of the voters before a forced resume of the map need a lease.
+**What remains.** A removal below feature version 5 does not wait. And a home and another region that are both removed by force, both run and reach each other keep renewing its lease.
+`HomeLeaseTest.stopsARemovedHomeThatStillReachesAnotherRemovedRegion` is the expected failure.
+
+## Why two removed regions cannot be stopped
+
+Split the regions into a side with most of the map's voters, and a side with a home and one more region. Each side gets the same messages whether the other is cut off or destroyed.
+The second side must keep serving, since a home outlasts the first one. The first side must be able to remove two destroyed regions. In a partition both therefore happen.
+No protocol has both properties and also stops the removed home, so only the operator can tell, by stopping its nodes.
+
+Two variants were built to see what giving up the first property costs. In both, a node grants a lease only after the map's leader has answered it: always, or only while no region has over two voters.
+The table counts the five index nodes of the home fra that serve after the removal, or 11 minutes after the fault, in virtual time. usw is a nearby region.
+
+| Homes | Event | Expected | Present | Always | While spread |
+|---|---|---|---|---|---|
+| Two | fra and usw are cut off together, and removed | 0 | **5** | 0 | **5** |
+| Two | They are cut off together, and not removed | 5 | 5 | **0** | 5 |
+| Two | The first home is destroyed | 5 | 5 | **0** | 5 |
+| Three | fra and usw are cut off together, and removed | 0 | **5** | 0 | 0 |
+| Three | They are cut off together, and not removed | 5 | 5 | **0** | **0** |
+| Three | The first home is destroyed | 5 | 5 | 5 | 5 |
+
+Each case that a variant fixes turns into an outage for the same partition without any operator, such as a continent that loses its links for ten minutes. The bug needs an operator who removes two running regions,
+against the first step of the manual. Both variants were dropped. Passing on granted time from region to region changes no row, since neither of the two regions has any.

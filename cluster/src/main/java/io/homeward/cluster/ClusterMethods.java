@@ -17,6 +17,7 @@ import io.homeward.protocol.cluster.HeartbeatRequest;
 import io.homeward.protocol.cluster.HeartbeatResponse;
 import io.homeward.protocol.cluster.HistoryRequest;
 import io.homeward.protocol.cluster.HistoryResponse;
+import io.homeward.protocol.cluster.HomeLeaseGrant;
 import io.homeward.protocol.cluster.HomeLeaseState;
 import io.homeward.protocol.cluster.MapCopyRequest;
 import io.homeward.protocol.cluster.MapRequest;
@@ -136,10 +137,14 @@ public final class ClusterMethods {
       new RpcMethod<>(
           241, "cluster.grantLease", Callers.INDEX_NODES, Empty.parser(), UInt64Value.parser());
 
-  /** Since feature version 5. Returns the milliseconds of a lease for the caller's home, or 0. */
-  public static final RpcMethod<Empty, UInt64Value> GRANT_HOME_LEASE =
+  /** Since feature version 5. Asks for a lease for the caller's home. */
+  public static final RpcMethod<Empty, HomeLeaseGrant> GRANT_HOME_LEASE =
       new RpcMethod<>(
-          242, "cluster.grantHomeLease", Callers.INDEX_NODES, Empty.parser(), UInt64Value.parser());
+          242,
+          "cluster.grantHomeLease",
+          Callers.INDEX_NODES,
+          Empty.parser(),
+          HomeLeaseGrant.parser());
 
   /** Since feature version 5. The request names the home. */
   public static final RpcMethod<StringValue, HomeLeaseState> INSPECT_HOME_LEASE =

@@ -291,7 +291,7 @@ public final class ClusterNode implements AutoCloseable {
 
   private void renewHomeLease() {
     if (self.getRolesList().contains(Role.ROLE_INDEX) && copy.isFounded()) {
-      tasks.startUnlessRunning("renew the lease of this home", homeLease::renewIfDue);
+      tasks.startUnlessRunning("renew the lease of this home", () -> homeLease.renewIfDue(view));
     }
   }
 

@@ -4,17 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.MapSpread;
 import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.HomeLeaseState;
+import io.homeward.protocol.cluster.MapCopyRequest;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -123,10 +129,141 @@ class HomeLeaseTest {
         startCluster(FeatureVersion.LATEST, node -> node.getRegion().equals("sin"), "fra", "usw");
     assertThat(advanceRemoval("fra")).get().asString().contains("regions=[usw]");
 
-    removeHome("usw");
-    removeHome("fra");
+    removeHomes("usw", "fra");
 
     assertThat(cluster.getSnapshot(1).getHomeRegionNames()).containsExactly("sin");
+  }
+
+  @Test
+  void waitsForAHomeWhoseRemovalWasInterrupted() {
+    startTwoCutOffHomes();
+    assertThat(advanceRemoval("usw")).isPresent();
+    assertThat(advanceRemoval("fra")).isPresent();
+    cluster.scheduler.runFor(OUTAGE);
+    assertThat(listServingNodeIds("fra")).hasSize(5);
+
+    assertThat(advanceRemoval("fra")).get().asString().contains("regions=[usw]");
+    assertThat(cluster.getSnapshot(1).getHomeRegionNames()).hasSize(3);
+  }
+
+  /** The mark of usw is cleared between the inspection and the change that depends on it. */
+  @Test
+  void finishesNoRemovalIfAnotherHasBeenCancelledMeanwhile() {
+    startTwoCutOffHomes();
+    advanceRemoval("usw");
+    advanceRemoval("fra");
+    cluster.scheduler.runFor(OUTAGE);
+    advanceRemoval("usw");
+    cluster.network.setExtraDelay(
+        message -> Duration.ofSeconds(message.body() instanceof HomeLeaseState ? 1 : 0));
+
+    var removal = cluster.getServices(1).homeRemoval().advanceRemoval("fra");
+    cluster.scheduler.runFor(Duration.ofMillis(500));
+    cluster.scheduler.await(cluster.getNode(1).getTopology().cancelRemoval("usw"));
+    cluster.awaitFailure(removal);
+
+    assertThat(cluster.getSnapshot(1).getHomeRegionNames()).hasSize(3);
+  }
+
+  /** While its mark was cleared, usw may have given fra's nodes a new lease, and the reverse. */
+  @Test
+  void inspectsEveryHomeAgainAfterARemovalHasBeenCancelled() {
+    startTwoCutOffHomes();
+    advanceRemoval("usw");
+    advanceRemoval("fra");
+    cluster.scheduler.runFor(OUTAGE);
+    advanceRemoval("fra");
+    cluster.scheduler.await(cluster.getNode(1).getTopology().cancelRemoval("usw"));
+    advanceRemoval("usw");
+    cluster.scheduler.runFor(OUTAGE);
+
+    assertThat(advanceRemoval("usw")).get().asString().contains("regions=[fra]");
+  }
+
+  @Test
+  void aNodeWithAMapFromBeforeLeasesGivesItsRemovedHomeNoLease() {
+    cluster = startCluster(FeatureVersion.V4, node -> node.getId() != 15, "fra");
+    ClusterMap oldMap = cluster.getSnapshot(6).getMap();
+    cluster.startNode(cluster.getSnapshot(1).getNode(15));
+    cluster.waitUntil(() -> cluster.getSnapshot(6).featureVersion() >= FeatureVersion.V5, 30);
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    cluster.isolateRegion("fra");
+    removeHome("fra");
+
+    cluster.restartNodeWithMap(6, oldMap);
+    cluster.waitUntil(() -> cluster.getSnapshot(6).featureVersion() >= FeatureVersion.V5, 30);
+
+    for (int step = 0; step < 100; step++) {
+      assertThat(listServingNodeIds("fra")).isEmpty();
+      cluster.scheduler.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  @Test
+  void aHomeServesThroughoutTheRiseToFeatureVersion5() {
+    cluster = startCluster(FeatureVersion.V4, node -> node.getId() != 15, "fra");
+    cluster.startNode(cluster.getSnapshot(1).getNode(15));
+
+    for (int step = 0; step < 3000; step++) {
+      assertThat(listServingNodeIds("fra")).hasSize(5);
+      cluster.scheduler.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(cluster.getSnapshot(6).featureVersion()).isEqualTo(FeatureVersion.LATEST);
+  }
+
+  /** The voters return to sin during the partition, but fra's still count themselves as voters. */
+  @Test
+  void stopsAHomeThatHadMostVotersBeforeAForcedResumeElsewhere() {
+    startMapWithMostVotersInSin();
+    cluster.isolateRegion("sin");
+
+    cluster.scheduler.runFor(LEASE);
+
+    assertThat(MapSpread.hasQuorumWithout(cluster.getSnapshot(1), "sin")).isFalse();
+    assertThat(listServingNodeIds("sin")).isEmpty();
+  }
+
+  @Test
+  void aHomeWithMostVotersOutlastsTheOnlyOtherRegion() {
+    startMapWithMostVotersInSin();
+    removeRegion("usw");
+    killRegion("fra");
+
+    cluster.scheduler.runFor(OUTAGE);
+
+    assertThat(listServingNodeIds("sin")).hasSize(5);
+  }
+
+  /** Node 1 gets the same messages as above, where its standby's outage must not stop it. */
+  @Test
+  @KnownBug(failureMessage = "nodes that a forced resume can remove")
+  void stopsAHomeWithMostVotersThatTheOnlyOtherRegionCanRemove() {
+    startMapWithMostVotersInSin();
+    removeRegion("usw");
+    cluster.isolateRegion("sin");
+
+    cluster.scheduler.runFor(OUTAGE);
+
+    assertThat(listServingNodeIds("sin")).as("nodes that a forced resume can remove").isEmpty();
+  }
+
+  /** Its old disk may lack the deletion of a bucket, which the granting region has. */
+  @Test
+  void aRestoredHomeGetsNoLeaseBeforeItHasTheGrantorsMap() {
+    ClusterMap oldMap = cluster.getSnapshot(6).getMap();
+    cluster.scheduler.await(cluster.getBuckets(1).deleteBucket(TestMaps.BUCKET_NAME));
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    killRegion("sin");
+    killRegion("fra");
+    cluster.network.setExtraDelay(
+        message -> Duration.ofMillis(message.body() instanceof MapCopyRequest ? 1500 : 0));
+    listNodeIds("fra").forEach(id -> cluster.restartNodeWithMap(id, oldMap));
+
+    cluster.waitUntil(() -> !listServingNodeIds("fra").isEmpty(), 30);
+
+    assertThat(listServingNodeIds("fra"))
+        .allMatch(id -> cluster.getSnapshot(id).findBucket(TestMaps.BUCKET_NAME).isEmpty());
   }
 
   @Test
@@ -151,6 +288,48 @@ class HomeLeaseTest {
     removeHome("fra");
 
     assertThat(listServingNodeIds("fra")).as("nodes that serve a removed home").isEmpty();
+  }
+
+  /** The map stays in sin, because a spread needs all three regions. */
+  private void startTwoCutOffHomes() {
+    cluster =
+        startCluster(FeatureVersion.LATEST, node -> node.getRegion().equals("sin"), "fra", "usw");
+    cluster.getSnapshot(1).getNodes().stream()
+        .filter(node -> node.getRegion().equals("fra"))
+        .forEach(cluster::startNode);
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    cluster.getSnapshot(1).getNodes("usw").forEach(cluster::startNode);
+    blockLinks("sin", "fra");
+    blockLinks("sin", "usw");
+    cluster.scheduler.runFor(Duration.ofMinutes(1));
+  }
+
+  /** Destroys one of three homes, whose voters then move. Leaves three voters in sin. */
+  private void startMapWithMostVotersInSin() {
+    cluster =
+        new SimulatedCluster(
+            createMap(FeatureVersion.LATEST, "fra", "usw"),
+            1,
+            _ -> true,
+            /* needsMajority= */ true);
+    cluster.scheduler.runFor(Duration.ofMinutes(1));
+    killRegion("usw");
+    cluster.scheduler.runFor(Duration.ofMinutes(2));
+    ClusterSnapshot snapshot = cluster.getSnapshot(1);
+    assertThat(
+            MapSpread.countByRegion(
+                snapshot, ClusterSnapshot.getHostNodeIds(snapshot.getMap().getMapPlacement())))
+        .isEqualTo(Map.of("sin", 3, "fra", 2));
+  }
+
+  private void removeHomes(String... homes) {
+    for (int second = 0; second < OUTAGE.toSeconds(); second += 5) {
+      if (Stream.of(homes).map(this::advanceRemoval).toList().stream()
+          .allMatch(Optional::isEmpty)) {
+        return;
+      }
+      cluster.scheduler.runFor(Duration.ofSeconds(5));
+    }
   }
 
   /** Returns how long it took. */
@@ -209,6 +388,10 @@ class HomeLeaseTest {
 
   private static SimulatedCluster startCluster(
       int featureVersion, Predicate<Node> isStarted, String... otherHomes) {
+    return new SimulatedCluster(createMap(featureVersion, otherHomes), 1, isStarted);
+  }
+
+  private static ClusterMap createMap(int featureVersion, String... otherHomes) {
     ClusterMap.Builder map =
         FeatureVersion.setVersion(
             TestMaps.createMap(5, 1, "sin", "fra", "usw").toBuilder(), featureVersion);
@@ -216,6 +399,6 @@ class HomeLeaseTest {
       listNodeIds(home).forEach(id -> map.getNodesBuilder(id - 1).addRoles(Role.ROLE_INDEX));
       InitialMap.addShards(map, home, 1, InitialMap.getIndexNodes(map, home));
     }
-    return new SimulatedCluster(map.build(), 1, isStarted);
+    return map.build();
   }
 }

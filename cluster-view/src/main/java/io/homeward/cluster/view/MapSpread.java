@@ -24,6 +24,11 @@ public final class MapSpread {
     return countByRegion(snapshot, hostIds).size() > 1;
   }
 
+  /** Returns whether the map's voters have ever begun to move between regions. */
+  public static boolean hasEverSpread(ClusterSnapshot snapshot) {
+    return snapshot.getMap().getPlacementTerm() != 0;
+  }
+
   /** Returns whether no region has more than {@link #MAX_REGION_VOTER_COUNT} of the voters. */
   public static boolean survivesAnyRegion(ClusterSnapshot snapshot, List<Integer> voterNodeIds) {
     return countByRegion(snapshot, voterNodeIds).values().stream()

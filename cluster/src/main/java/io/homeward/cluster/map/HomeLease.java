@@ -6,11 +6,13 @@ import com.google.protobuf.Empty;
 import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.ClusterSettings;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterView;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.MapSpread;
 import io.homeward.common.ClockRates;
 import io.homeward.common.Futures;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.HomeLeaseGrant;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Region;
 import io.homeward.rpc.CallOptions;
@@ -19,7 +21,9 @@ import io.homeward.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +43,8 @@ public final class HomeLease {
   private static final int RENEWALS_PER_DURATION = 20;
 
   /**
-   * Bridges the time from the map that enables leases to the first grant. It is below any lease.
+   * Bridges the time from the map that enables leases to the first grant. It is below any lease, so
+   * the removal, which counts that map as a grant, waits for it.
    */
   private static final Duration INITIAL_DURATION = Duration.ofSeconds(8);
 
@@ -51,6 +56,9 @@ public final class HomeLease {
   private final ClusterSettings settings;
   private final RpcClient client;
   private final Scheduler scheduler;
+
+  /** The lowest map version that each node has named in a grant to this process. */
+  private final Map<Integer, Long> mapVersionsByGrantorId = new HashMap<>();
 
   private volatile Requirement requirement;
   private volatile long expiryNanos;
@@ -104,13 +112,13 @@ public final class HomeLease {
   /**
    * Call it every second. A home renews its lease before a move of the map's voters requires one.
    */
-  public CompletableFuture<?> renewIfDue() {
+  public CompletableFuture<?> renewIfDue(ClusterView view) {
     ClusterSnapshot snapshot = copy.getSnapshot();
     long startNanos = scheduler.getNanoTime();
     if (!isEnabled(snapshot)) {
-      extendLease(startNanos, INITIAL_DURATION.toMillis());
+      return isRemovable(snapshot) ? renewInitialLease(view, startNanos) : completedFuture(null);
     }
-    if (!isEnabled(snapshot) || startNanos - nextRenewalNanos < 0) {
+    if (startNanos - nextRenewalNanos < 0) {
       return completedFuture(null);
     }
     return Futures.collectAll(
@@ -118,6 +126,18 @@ public final class HomeLease {
                 .map(region -> askRegion(snapshot, region, startNanos))
                 .toList())
         .thenRun(this::warnOfExpiry);
+  }
+
+  /** Only the map's leader can tell that leases are still disabled, since this copy may be old. */
+  private CompletableFuture<?> renewInitialLease(ClusterView view, long startNanos) {
+    return view.refresh()
+        .thenAccept(
+            newest -> {
+              if (!isEnabled(newest)) {
+                extendLease(startNanos, INITIAL_DURATION.toMillis());
+              }
+            })
+        .exceptionally(_ -> null);
   }
 
   /**
@@ -137,11 +157,14 @@ public final class HomeLease {
                             Empty.getDefaultInstance(),
                             OPTIONS)
                         .thenAccept(
-                            millis -> {
+                            grant -> {
+                              if (!acceptGrant(node.getId(), grant)) {
+                                return;
+                              }
                               if (region.equals(homeRegion)) {
-                                extendLease(startNanos, millis.getValue());
-                              } else if (millis.getValue() > 0) {
-                                grantedMillis.add(millis.getValue());
+                                extendLease(startNanos, grant.getDurationMillis());
+                              } else {
+                                grantedMillis.add(grant.getDurationMillis());
                                 if (2 * grantedMillis.size() > nodes.size()) {
                                   recordGrant(startNanos, Collections.min(grantedMillis));
                                 }
@@ -149,6 +172,16 @@ public final class HomeLease {
                             })
                         .exceptionally(_ -> null))
             .toList());
+  }
+
+  /**
+   * After a start from an old disk, this home must first learn of the deleted buckets and revoked
+   * keys that the grantor knows. Later versions do not count, or a busy map could end the lease.
+   */
+  private boolean acceptGrant(int nodeId, HomeLeaseGrant grant) {
+    return grant.getDurationMillis() > 0
+        && mapVersionsByGrantorId.merge(nodeId, grant.getMapVersion(), Math::min)
+            <= copy.getSnapshot().getVersion();
   }
 
   private void recordGrant(long startNanos, long grantedMillis) {
@@ -177,12 +210,19 @@ public final class HomeLease {
     hasWarned = isExpired;
   }
 
-  /** A home without which the map has no quorum cannot be removed. */
   private Requirement createRequirement(ClusterSnapshot snapshot) {
     return new Requirement(
-        snapshot,
-        settings.requiresHomeLease()
-            && isEnabled(snapshot)
-            && MapSpread.hasQuorumWithout(snapshot, homeRegion));
+        snapshot, settings.requiresHomeLease() && isEnabled(snapshot) && isRemovable(snapshot));
+  }
+
+  /**
+   * A home with most of the map's voters can be removed only after a forced resume in a region that
+   * has had one. It is exempt even then if that is the only other region, whose outage must not
+   * stop it.
+   */
+  private boolean isRemovable(ClusterSnapshot snapshot) {
+    return snapshot.getHomeRegionNames().size() > 1
+        && (MapSpread.hasQuorumWithout(snapshot, homeRegion)
+            || (MapSpread.hasEverSpread(snapshot) && listGrantingRegions(snapshot).size() > 2));
   }
 }

@@ -2,11 +2,12 @@ package io.homeward.cluster.map;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.protobuf.UInt64Value;
 import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
+import io.homeward.protocol.cluster.ClusterMap;
+import io.homeward.protocol.cluster.HomeLeaseGrant;
 import io.homeward.protocol.cluster.HomeLeaseState;
 import io.homeward.rpc.RpcServer;
 import java.time.Duration;
@@ -58,10 +59,10 @@ public final class HomeLeaseGrantor {
     return copy.addListener(scheduler, _ -> observeMap());
   }
 
-  private CompletableFuture<UInt64Value> grantLease(int nodeId) {
+  private CompletableFuture<HomeLeaseGrant> grantLease(int nodeId) {
     String home = copy.getSnapshot().getNode(nodeId).getRegion();
     if (home.equals(ownRegion)) {
-      return completedFuture(UInt64Value.of(ownLease.getRemainingDuration().toMillis()));
+      return completedFuture(createGrant(ownLease.getRemainingDuration()));
     }
     return bucketLeases
         .confirmCopy()
@@ -70,11 +71,20 @@ public final class HomeLeaseGrantor {
               if (!isConfirmed
                   || !HomeLease.listGrantingRegions(copy.getSnapshot())
                       .containsAll(List.of(home, ownRegion))) {
-                return UInt64Value.of(0);
+                return HomeLeaseGrant.getDefaultInstance();
               }
               recordGrant(home);
-              return UInt64Value.of(duration.toMillis());
+              return createGrant(duration);
             });
+  }
+
+  /** A node without the keys has no signed map, so no other node would adopt its copy. */
+  private HomeLeaseGrant createGrant(Duration grantedDuration) {
+    ClusterMap map = copy.getSnapshot().getMap();
+    return HomeLeaseGrant.newBuilder()
+        .setDurationMillis(grantedDuration.toMillis())
+        .setMapVersion(map.hasSignature() ? map.getVersion() : 0)
+        .build();
   }
 
   private HomeLeaseState describeLease(String home) {

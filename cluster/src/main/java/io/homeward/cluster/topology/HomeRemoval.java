@@ -44,19 +44,35 @@ public final class HomeRemoval {
     return updater
         .updateMap(map -> RegionChanges.beginRemoval(map, home))
         .thenCompose(
-            version ->
-                (version == 0
-                        ? completedFuture(Optional.<String>empty())
-                        : Futures.startOn(client.getScheduler(), () -> findObstacle(home, version)))
-                    .thenCompose(
-                        obstacle ->
-                            obstacle.isPresent()
-                                ? completedFuture(obstacle)
-                                : topology.finishRemoval(home, version).thenApply(_ -> obstacle)));
+            _ -> {
+              ClusterSnapshot snapshot = view.getSnapshot();
+              return (snapshot.isRegionLost(home)
+                          || HomeLease.getRemovalVersion(snapshot, home) == 0
+                      ? completedFuture(Optional.<String>empty())
+                      : Futures.startOn(client.getScheduler(), () -> findObstacle(snapshot, home)))
+                  .thenCompose(
+                      obstacle ->
+                          obstacle.isPresent()
+                              ? completedFuture(obstacle)
+                              : finishRemoval(snapshot, home));
+            });
   }
 
-  private CompletableFuture<Optional<String>> findObstacle(String home, long removalVersion) {
-    ClusterSnapshot snapshot = view.getSnapshot();
+  private CompletableFuture<Optional<String>> finishRemoval(
+      ClusterSnapshot inspected, String home) {
+    return topology
+        .finishRemoval(home, inspected)
+        .thenApply(
+            awaitedHomes ->
+                awaitedHomes.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(
+                        "Waiting for the removal of regions=%s, which may still renew the lease of %s. If it was interrupted, run it again."
+                            .formatted(awaitedHomes, home)));
+  }
+
+  private CompletableFuture<Optional<String>> findObstacle(ClusterSnapshot snapshot, String home) {
+    long removalVersion = HomeLease.getRemovalVersion(snapshot, home);
     List<String> regions =
         HomeLease.listGrantingRegions(snapshot).stream()
             .filter(region -> !region.equals(home))

@@ -2,6 +2,7 @@ package io.homeward.cluster.topology;
 
 import static io.homeward.cluster.map.MapEntries.require;
 
+import com.google.common.collect.Maps;
 import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.bootstrap.InitialMap;
 import io.homeward.cluster.health.HealthTable;
@@ -15,10 +16,12 @@ import io.homeward.protocol.cluster.GroupPlacement;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.NodeState;
 import io.homeward.protocol.cluster.Region;
+import io.homeward.protocol.cluster.RegionOrBuilder;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Role;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /** The changes of {@link Topology} to regions. Each throws a {@code ClusterException} to refuse. */
 final class RegionChanges {
@@ -103,20 +106,55 @@ final class RegionChanges {
     return snapshot.isRegionLost(home) ? 0 : map.getRegions(index).getRemovalVersion();
   }
 
-  static void finishRemoval(
-      ClusterMap.Builder map, HealthTable health, String home, long removalVersion) {
+  /**
+   * Records that the granting regions of {@code inspected} have no lease of {@code home}
+   * outstanding. A home whose removal is pending may not know of that, and still grant one, so all
+   * such homes become lost together. Returns those that this change waits for.
+   */
+  static List<String> finishRemoval(
+      ClusterMap.Builder map, HealthTable health, String home, ClusterSnapshot inspected) {
+    var snapshot = new ClusterSnapshot(map.build());
+    if (snapshot.isRegionLost(home)) {
+      return List.of();
+    }
     require(
-        beginRemoval(map, home) == removalVersion,
+        beginRemoval(map, home) == HomeLease.getRemovalVersion(inspected, home)
+            && getRemovalVersions(snapshot).equals(getRemovalVersions(inspected)),
         Reason.UNAVAILABLE,
         "region=%s may have got a new lease meanwhile; repeat the request".formatted(home));
-    setRegionState(map, health, home, RegionState.REGION_STATE_LOST);
+    if (!HomeLease.isEnabled(snapshot)) {
+      setRegionState(map, health, home, RegionState.REGION_STATE_LOST);
+      return List.of();
+    }
+    map.getRegionsBuilder(getRegionIndex(map, home)).setIsRemovalReady(true);
+    List<Region> pendingRegions =
+        map.getRegionsList().stream()
+            .filter(region -> isActive(region) && region.getRemovalVersion() != 0)
+            .toList();
+    List<String> awaitedNames =
+        pendingRegions.stream()
+            .filter(region -> !region.getIsRemovalReady())
+            .map(Region::getName)
+            .toList();
+    if (awaitedNames.isEmpty()) {
+      pendingRegions.forEach(
+          region -> setRegionState(map, health, region.getName(), RegionState.REGION_STATE_LOST));
+    }
+    return awaitedNames;
   }
 
+  /** The other pending removals have not inspected the grants of {@code home}, so they repeat. */
   static void cancelRemoval(ClusterMap.Builder map, String home) {
-    int index = getRegionIndex(map, home);
-    if (isActive(map.getRegions(index))) {
-      map.setRegions(index, map.getRegions(index).toBuilder().clearRemovalVersion());
+    Region.Builder region = map.getRegionsBuilder(getRegionIndex(map, home));
+    if (isActive(region) && region.getRemovalVersion() != 0) {
+      region.clearRemovalVersion();
+      map.getRegionsBuilderList().forEach(Region.Builder::clearIsRemovalReady);
     }
+  }
+
+  private static Map<String, Long> getRemovalVersions(ClusterSnapshot snapshot) {
+    return Maps.toMap(
+        snapshot.getRegionNames(), name -> HomeLease.getRemovalVersion(snapshot, name));
   }
 
   private static void requireRemovableHome(
@@ -157,7 +195,7 @@ final class RegionChanges {
         map.getRegionsList(), region -> region.getName().equals(name), "region=" + name);
   }
 
-  static boolean isActive(Region region) {
+  static boolean isActive(RegionOrBuilder region) {
     return region.getState() == RegionState.REGION_STATE_ACTIVE;
   }
 }

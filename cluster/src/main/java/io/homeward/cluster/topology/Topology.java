@@ -99,9 +99,9 @@ public final class Topology {
     return update(map -> RegionChanges.setRegionState(map, health, region, state));
   }
 
-  /** Marks {@code home} as lost, unless its {@code removalVersion} has changed. */
-  CompletableFuture<ClusterSnapshot> finishRemoval(String home, long removalVersion) {
-    return update(map -> RegionChanges.finishRemoval(map, health, home, removalVersion));
+  /** See {@link RegionChanges#finishRemoval}. */
+  CompletableFuture<List<String>> finishRemoval(String home, ClusterSnapshot inspected) {
+    return updater.updateMap(map -> RegionChanges.finishRemoval(map, health, home, inspected));
   }
 
   /** Lets {@code home} obtain leases again, unless its removal has finished. */

@@ -205,7 +205,7 @@ public final class RegionOperations {
         reports.snapshot().listBucketNames(name),
         otherRisks,
         HomeLease.isEnabled(reports.snapshot())
-            ? "until their lease expires, for which the removal waits"
+            ? "until their lease expires, for which the removal waits; another removed region can renew it, and a home that had most of the map's voters may need none"
             : "until they reach another home, and accept revoked keys",
         silentRegions.isEmpty()
             ? ""
