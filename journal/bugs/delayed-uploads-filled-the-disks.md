@@ -32,5 +32,6 @@ one gateway that fit easily. We also tried to pause each chunk beyond its node's
 **Third fix.** Only a storage node knows its fill ratio in time, so from 0.96 it refuses the appends of large uploads itself. That refusal reports the true ratio instead of 1, which would have stopped
 the thumbnails too. The chunk waits for space, as it did when the gateway knew. Below the soft watermark, one gateway may also reserve no more than the whole region has left.
 `BackpressureTest.refusesBurstBelowSoftWatermarkThatExceedsTheFreeSpace` was an expected failure, and `StorageNodeTest.keepsSpaceForSmallUploadsWhenLargeOnesFillTheDisk` covers the node.
+On real nodes, 100 uploads of 5 MB per second for 3 s, in one run each: 156 of 300 thumbnails were refused before, and none now.
 
 **Cost.** Such an upload gets its `SlowDown` after its wait. One gateway starts at most the region's free space in uploads above 256 KiB per 5 s, each counted with up to 5 MiB.

@@ -18,3 +18,4 @@ requests of `SaturatedLoopTest` stay unanswered, and the closed client's request
 `RetryStormTest` gives the production admission those CPU costs in virtual time. After a spike of 8,000 uploads/s, no attempt times out and none is refused after 10 s. At 15,000/s the refusals last about 18 s beyond the spike, so that case is expected to fail. No admission policy reaches 10 s there: an upload costs 135 µs if it is refused three times and more if it is stored, so the spike needs at least 30 s of CPU. The backlog waits in the client's pool, where the gateway cannot drop it. Only cheaper refusals or more cores help.
 
 **Later.** With [refusals before the signature check](../decisions/overload-queues.md#refusals-before-the-signature-check), that spike caused no failure other than `SlowDown` on a quiet core, and its refusals ended after 13 s.
+Clients that repeat refused requests at once are now [slowed](../decisions/refusal-pacing.md).

@@ -48,6 +48,32 @@ pool, as `Flow` does when it lets that many requests wait. It takes more for a b
 
 HEAD, DELETE and POST are now also refused before the signature check.
 
+## Result
+
+Three times the capacity, without retries, with the JVM options of `dev` and of `server`. No node exited, and all of the excess got `SlowDown`. The last refusal came at most 1 s after the end.
+
+| Request | Options | Duration | Capacity per second | Goodput | In the second half |
+|---|---|---|---|---|---|
+| PUT of 4 KB | `dev` | 60 s | 7,600 | **50%** | 59% |
+| | `server` | 60 s | 6,100 | **50%** | 50% |
+| GET of 4 KB | `dev` | 60 s | 6,000, while shedding | 115% | 115% |
+| | `server` | 30 s | 8,100 | **60%** | 60% |
+| Listing of 1,000 keys | `dev` | 60 s | 620, at 59% of the core | 114% | 118% |
+| | `server` | 30 s | 1,040 | **61%** | 80% |
+| Batch delete of 1,000 keys | `dev` | 60 s | 100 | 115% | 114% |
+| | `server` | 30 s | 130 | 92% | 93% |
+| HEAD | `dev` | 20 s | 8,400 | **42%** | 48% |
+| DELETE | `dev` | 20 s | 10,000 | **46%** | 50% |
+| Copy of 4 KB | `dev` | 20 s | 2,400 | 83% | 83% |
+
+**The goal of 80% is missed for small requests,** as the bound predicts. Before this change, small uploads had 47 and 67% in two runs, so no gain is shown there. Shares above 100% mean that the
+capacity was measured too low. About 13% of the HEADs and copies got 404, in one run of keys that the set-up seems not to have written, and count neither as capacity nor as goodput. Large uploads were not measured.
+
+With `server`'s options, the listings' first 10 s had waits of up to 5.5 s and seconds with almost no answer. That was not traced.
+
+7,500 connections that repeat HEAD at once got about 200 answers per second for 30 s, and then 1,600, or 19% of the capacity. The storm from `homeward bench` recovered in 10 s at a load average of 360,
+without a timeout, and stored about 150 uploads per second meanwhile. **So a short storm still takes nearly all of the goodput.**
+
 **Cost.** While a loop is saturated, a refusal may come 500 ms later. An open-loop client with fewer than 4,096 connections then gets at least two refusals per connection and second, and queues the rest itself.
 A storm that lasts over 30 s is refused about a quarter more slowly.
 

@@ -2,9 +2,11 @@ package io.homeward.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.common.Deadlines;
 import io.homeward.common.Futures;
 import io.homeward.common.load.DelayMeter;
 import io.homeward.objectapi.RequestKind;
+import io.homeward.testkit.KnownBug;
 import io.homeward.testkit.SimulatedScheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -14,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Ten event loops spread Poisson arrivals over twelve first-come, first-served shards that are 180
@@ -59,6 +63,33 @@ class SlowShardTest {
     assertThat(shards).allMatch(shard -> shard.refusedCount == 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1000, 6", "1500, 0"})
+  void refusesNoOtherWritesWhileShardsAreUnavailable(int stallMillis, int unavailableCount) {
+    assertNoOtherRefusals(stallMillis, unavailableCount);
+  }
+
+  /** The stall sets the limit that all shards share, in which the failing writes then count. */
+  @Test
+  @KnownBug(failureMessage = "refusals of available shards")
+  void refusesNoOtherWritesIfHalfOfTheShardsFailDuringALongStall() {
+    assertNoOtherRefusals(/* stallMillis= */ 1500, /* unavailableCount= */ 6);
+  }
+
+  private void assertNoOtherRefusals(int stallMillis, int unavailableCount) {
+    offerWrites("key", SHARD_COUNT * SHARD_RATE);
+    runPhase(10);
+    long stallEndNanos = scheduler.getNanoTime() + Duration.ofMillis(stallMillis).toNanos();
+    shards.forEach(shard -> shard.idleNanos = stallEndNanos);
+    shards.subList(0, unavailableCount).forEach(shard -> shard.isAvailable = false);
+    runPhase(20);
+
+    assertThat(shards.subList(unavailableCount, SHARD_COUNT))
+        .extracting(shard -> shard.refusedCount)
+        .as("refusals of available shards")
+        .containsOnly(0);
+  }
+
   @Test
   void keepsALightKeysShareOfTheSlowShard() {
     slowShard.capacity = SHARD_RATE / 2.0;
@@ -98,6 +129,7 @@ class SlowShardTest {
   private final class Shard {
     double capacity = 2 * SHARD_RATE;
     long idleNanos = scheduler.getNanoTime();
+    boolean isAvailable = true;
     long maxDelayNanos;
     int committedCount;
     int refusedCount;
@@ -144,14 +176,18 @@ class SlowShardTest {
           .admitWrite(accessKeyId, "sin", RequestKind.WRITE, shardId)
           .thenCompose(
               permit ->
-                  shard
-                      .commit()
-                      .thenAccept(
-                          delayNanos -> {
-                            meanDelay.addSample(delayNanos, scheduler.getNanoTime());
-                            shardDelays.get(shardId).addSample(delayNanos, scheduler.getNanoTime());
-                            permit.release();
-                          }))
+                  !shard.isAvailable
+                      ? Futures.sleep(scheduler, Deadlines.GIVE_UP).thenRun(permit::release)
+                      : shard
+                          .commit()
+                          .thenAccept(
+                              delayNanos -> {
+                                meanDelay.addSample(delayNanos, scheduler.getNanoTime());
+                                shardDelays
+                                    .get(shardId)
+                                    .addSample(delayNanos, scheduler.getNanoTime());
+                                permit.release();
+                              }))
           .whenComplete((_, refusal) -> shard.refusedCount += refusal == null ? 0 : 1);
     }
   }
