@@ -19,6 +19,10 @@ Matching by the parts' digests was rejected on paper: it would acknowledge an up
 
 **Tests.** `CompletionRecordSimulationTest.answersARepeatedCompletionAfterAPlannedFailover`, which was an expected failure, and `answersOnlyTheSameCompletionOfANoncurrentVersionAfterAMove`.
 
+**Still open.** An independent test by a model showed the limit above after a planned failover, for a replaced object. The stream carries versions as they are now, so a replaced one never reaches the standby.
+Asking the former primary would fail after a move. A fix must stream the records of completions, with their backfill and erasure, and was not built.
+`answersARepeatedCompletionOfAReplacedObjectAfterAPlannedFailover` is expected to fail.
+
 **This fix caused a bug,** which an independent test by a model showed: after a forced failover, the repetition succeeded although the part's bytes were only in the dead home, so the client
 could delete its file. It now gets 503 while any part is awaited, also after a planned failover, until the copy has arrived. `refusesARepeatedCompletionUntilItsBytesHaveLeftTheFormerHome` shows it.
 

@@ -66,6 +66,7 @@ class UploadValidationTest {
     "x-amz-checksum-xxhash3, AAAA, 501, NotImplemented",
     "x-amz-content-sha256, e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855, 400, XAmzContentSHA256Mismatch",
     "x-amz-content-sha256, other, 400, InvalidArgument",
+    "x-amz-meta-snowball-auto-extract, true, 501, NotImplemented",
     "x-amz-content-sha256, STREAMING-UNSIGNED-PAYLOAD-TRAILER, 411, MissingContentLength",
     "x-amz-trailer, x-amz-checksum-crc32, 400, MalformedTrailerError",
     "x-amz-acl, public-read, 501, NotImplemented",

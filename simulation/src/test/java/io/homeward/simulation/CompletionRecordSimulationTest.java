@@ -18,6 +18,7 @@ import io.homeward.protocol.object.PartInfo;
 import io.homeward.protocol.object.UploadCompletion;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.storage.StorageMethods;
+import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,6 +91,20 @@ class CompletionRecordSimulationTest {
                     failure != null && CheckedClient.hasReason(failure, Reason.NO_SUCH_UPLOAD)));
     assertThat(isNoSuchUpload).as("NoSuchUpload for the repeated completion").isFalse();
     assertThat(repeat.join().getMd5()).isEqualTo(completedObject.getMd5());
+  }
+
+  @Test
+  @KnownBug(failureMessage = "NoSuchUpload for a replaced object")
+  void answersARepeatedCompletionOfAReplacedObjectAfterAPlannedFailover() {
+    cluster.await(operator.putObject("sin", KEY));
+    cluster.await(operator.addStandby("fra"));
+    operator.waitForCatchUp();
+    assertThat(cluster.await(completeUpload()).getMd5()).isEqualTo(completedObject.getMd5());
+    cluster.await(operator.failOver("fra"));
+
+    Throwable failure = cluster.await(completeUpload().handle((_, thrown) -> thrown));
+
+    assertThat(failure).as("NoSuchUpload for a replaced object").isNull();
   }
 
   @Test

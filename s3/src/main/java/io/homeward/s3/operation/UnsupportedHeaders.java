@@ -47,6 +47,8 @@ public final class UnsupportedHeaders {
           new Restriction("bucket-object-lock-enabled", "false"),
           new Restriction("grant-"),
           new Restriction("if-match-"),
+          // MinIO's clients expect the server to unpack the archive.
+          new Restriction("meta-snowball-auto-extract", "false"),
           new Restriction("mfa"),
           new Restriction("object-lock-"),
           new Restriction("object-ownership", "bucketownerenforced"),
