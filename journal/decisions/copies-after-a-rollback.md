@@ -23,7 +23,7 @@ A failover by 0.4.0 has no such number, so the map's leader gives it the bucket'
 Leaving the empty primary open, and having `recover` copy the objects over, would have answered 404 meanwhile. It also fails for a bucket that has moved back to the same home.
 So the leader compares the primary, the standby and the removed copies that are not closed yet:
 
-1. The copy that was a primary in the latest generation wins, and otherwise the latest standby with rows. If only some shards of the primary are marked, it stays, since the others take writes.
+1. The copy that was a primary in the latest generation wins, and otherwise the latest standby with rows, where a seeded one precedes one in a backfill. If only some shards of the primary are marked, it stays, since the others take writes.
 2. Another copy with rows is frozen, unless the winner was a complete primary and that copy followed it in no later generation. `lost-writes` and `recover` then apply,
    but what only an older copy has is `UNKNOWN`.
 3. A removed copy from which a rolled-back primary awaits bytes becomes its leaving standby again.
@@ -41,5 +41,4 @@ An independent test by a model found three in the first version. `RestoredCopies
 
 ## Not covered
 
-- An intact standby that is still being seeded outranks an older complete one, which is only frozen.
 - [A restore by release 0.4.0](../bugs/upgrade-trusted-a-restored-standby.md), which purges a former copy at once.

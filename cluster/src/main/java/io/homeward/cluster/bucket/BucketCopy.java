@@ -13,14 +13,19 @@ import java.util.List;
  * @param shards empty if the home is lost
  */
 record BucketCopy(long id, String region, List<CopyState> shards) {
-  /** A copy that took writes precedes one that followed, and a later one an earlier one. */
+  /** A copy that took writes precedes a seeded standby, and that any other. Then the later wins. */
   static final Comparator<BucketCopy> BY_COMPLETENESS =
       Comparator.comparing(BucketCopy::wasPrimary)
+          .thenComparing(copy -> copy.wasPrimary() || copy.isSeeded())
           .thenComparingLong(
               copy -> copy.wasPrimary() || copy.hasRows() ? copy.getGeneration() : -1);
 
   boolean hasRows() {
     return shards.stream().anyMatch(CopyState::getHasRows);
+  }
+
+  private boolean isSeeded() {
+    return hasRows() && shards.stream().noneMatch(CopyState::getIsSeeding);
   }
 
   /** Returns whether its purge has begun. */

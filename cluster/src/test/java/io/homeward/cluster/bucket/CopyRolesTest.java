@@ -15,6 +15,26 @@ class CopyRolesTest {
   private static final long STANDBY_ID = (7L << 32) + TestMaps.BUCKET_ID;
 
   @Test
+  void prefersARestoredCompleteStandbyToALaterOneThatIsStillSeeding() {
+    Bucket.Builder bucket = TestMaps.createMapOfHomes(5, 1, "sin", "fra").getBuckets(0).toBuilder();
+    bucket.getSettingsBuilder().getStandbyBuilder().setId(STANDBY_ID).setHomeRegion("fra");
+    CopyState.Builder restored = CopyState.newBuilder().setHasRows(true).setHasStream(true);
+    restored
+        .getRoleBuilder()
+        .getMissedFailoverBuilder()
+        .setPreviousGeneration(2)
+        .setWasStandby(true);
+    CopyState.Builder seeding =
+        CopyState.newBuilder().setHasRows(true).setHasStream(true).setIsSeeding(true);
+    seeding.getRoleBuilder().setGeneration(9).setIsStandby(true);
+    var primary = new BucketCopy(TestMaps.BUCKET_ID, "sin", List.of(restored.build()));
+    var standby = new BucketCopy(STANDBY_ID, "fra", List.of(seeding.build()));
+
+    assertThat(CopyRoles.assignRoles(bucket.build(), primary, List.of(standby)))
+        .contains(new CopyRoles(bucket.build(), primary, standby, /* isFrozen= */ true));
+  }
+
+  @Test
   void replacesACopyThatTheRestoredBackupHadPurged() {
     ClusterMap.Builder map = TestMaps.createMapOfHomes(5, 1, "sin", "fra").toBuilder();
     Bucket.Builder bucket = map.getBuckets(0).toBuilder();

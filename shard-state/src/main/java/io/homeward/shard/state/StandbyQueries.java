@@ -15,12 +15,14 @@ import io.homeward.protocol.index.SourceShardState;
 import io.homeward.protocol.index.SourceStateRequest;
 import io.homeward.protocol.index.StandbyQuery;
 import io.homeward.protocol.index.StandbyQueryResult;
+import io.homeward.protocol.index.StandbyRow;
 import io.homeward.protocol.index.Subscription;
 import io.homeward.protocol.index.VersionCopy;
 import io.homeward.protocol.index.VersionDigest;
 import io.homeward.protocol.index.VersionDigests;
 import io.homeward.protocol.index.VersionRange;
 import io.homeward.protocol.index.VersionRanges;
+import io.homeward.shard.api.StandbyPositions;
 
 /** The queries of a standby's shards and of their source shards. */
 final class StandbyQueries {
@@ -67,11 +69,13 @@ final class StandbyQueries {
   }
 
   private static CopyState.Builder readCopyState(KeyValueReader store, long bucketId) {
+    StandbyRow streams = StandbyStreams.readRow(store, bucketId);
     return CopyState.newBuilder()
         .setRole(readRole(store, bucketId))
         .setHasRows(!ShardQueries.isEmpty(store, bucketId))
         .setIsClosed(Fences.isStoredBucketClosed(store, bucketId))
-        .setHasStream(StandbyStreams.readRow(store, bucketId).getAttachment() != 0)
+        .setHasStream(streams.getAttachment() != 0)
+        .setIsSeeding(streams.getAttachment() != 0 && !StandbyPositions.isSeeded(streams))
         .setAwaitedByteCount(AwaitedBytes.readTotals(store, bucketId).getByteCount())
         .setNextNumber(NumberAllocator.readNextNumber(store));
   }
