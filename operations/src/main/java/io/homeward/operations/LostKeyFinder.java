@@ -16,6 +16,7 @@ import io.homeward.operations.api.AdminMessages.LostKeyPage;
 import io.homeward.operations.api.AdminMessages.LostUpload;
 import io.homeward.operations.api.AdminMessages.PageRequest;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.AwaitedRow;
 import io.homeward.protocol.index.FindKeysRequest;
@@ -44,6 +45,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,6 +116,7 @@ public final class LostKeyFinder {
             _ -> true,
             row -> row.getAvailability() != Availability.READABLE,
             row -> row.getAvailability() == Availability.UNREADABLE));
+    scans.addAll(createFormerHomeScans(snapshot));
     scans.addAll(
         createExtentScans(
             shards, listed.setScansUploads(true).build(), lost.setScansUploads(true).build()));
@@ -204,6 +207,52 @@ public final class LostKeyFinder {
       scans.add(new Scan(shard.getId(), step));
     }
     return scans;
+  }
+
+  /**
+   * A bucket that has been forced back to an earlier home may have extents of that home which are
+   * still pending in the silent one. These scans exist also while that answers, so that the indexes
+   * of the later ones stay.
+   */
+  private List<Scan> createFormerHomeScans(ClusterSnapshot snapshot) {
+    List<Scan> scans = new ArrayList<>();
+    for (String home : snapshot.getHomeRegionNames()) {
+      for (String formerHome : snapshot.getHomeRegionNames()) {
+        Set<Long> bucketIds =
+            Standbys.listPrimaries(snapshot, formerHome).stream()
+                .filter(bucket -> bucket.getHomeRegion().equals(home))
+                .filter(bucket -> bucket.getSettings().getStandby().hasAbandonment())
+                .map(Bucket::getId)
+                .collect(Collectors.toSet());
+        List<Shard> shards = bucketIds.isEmpty() ? List.of() : snapshot.getShards(home);
+        Set<Integer> nodeIds =
+            snapshot.getNodes(formerHome).stream().map(Node::getId).collect(Collectors.toSet());
+        FindKeysRequest request =
+            createRequest(
+                    collectTails(
+                        context.cluster().getHealth().isRegionReachable(formerHome)
+                            ? List.of()
+                            : shards,
+                        (admin, shard) -> admin.findBytesAtRisk(List.of(shard), nodeIds)))
+                .build();
+        shards.forEach(shard -> scans.add(createBucketScan(shard, request, bucketIds)));
+      }
+    }
+    return scans;
+  }
+
+  private Scan createBucketScan(Shard shard, FindKeysRequest request, Set<Long> bucketIds) {
+    return new Scan(
+        shard.getId(),
+        (cursor, findings) -> {
+          FoundKeys found = findKeys(shard, request, cursor);
+          List<FoundKey> keys =
+              found.getKeysList().stream()
+                  .filter(key -> bucketIds.contains(key.getBucketId()))
+                  .toList();
+          return addObjects(
+              found.toBuilder().clearKeys().addAllKeys(keys).build(), _ -> true, findings);
+        });
   }
 
   /** Their cursor is the number of the last awaited row. */
