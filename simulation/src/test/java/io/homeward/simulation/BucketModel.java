@@ -3,12 +3,10 @@ package io.homeward.simulation;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.google.common.collect.Comparators;
-import com.google.protobuf.ByteString;
 import io.homeward.objectapi.VersionNames;
 import io.homeward.protocol.object.ListedObject;
 import io.homeward.protocol.object.ObjectInfo;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -68,6 +66,9 @@ final class BucketModel {
     /** A command with the operator's consent has named its bytes. */
     boolean mayLackBytes;
 
+    /** A former primary may have destroyed it, and erases its bytes by the erase deadline. */
+    boolean mayBeErased;
+
     Write(int id, Kind kind, String key, long startedNanos) {
       this.id = id;
       this.kind = kind;
@@ -81,16 +82,15 @@ final class BucketModel {
       isRecoverable = false;
     }
 
-    byte[] createContent() {
-      var random = new Random(id);
-      byte[] content = new byte[random.nextInt(8) == 0 ? 150_000 : 5000];
-      random.nextBytes(content);
-      return content;
+    /** It identifies the upload in a listing. */
+    int getSize() {
+      return (id % 8 == 0 ? 150_000 : 5000) + id;
     }
 
-    /** {@link CheckedClient#sendBody} passes the first bytes as the MD5. */
-    ByteString getMd5() {
-      return ByteString.copyFrom(Arrays.copyOf(createContent(), 16));
+    byte[] createContent() {
+      byte[] content = new byte[getSize()];
+      new Random(id).nextBytes(content);
+      return content;
     }
 
     Write copy() {
@@ -99,6 +99,7 @@ final class BucketModel {
       copy.effect = effect;
       copy.confirmedNanos = confirmedNanos;
       copy.mayLackBytes = mayLackBytes;
+      copy.mayBeErased = mayBeErased;
       return copy;
     }
 
@@ -144,6 +145,11 @@ final class BucketModel {
         write.isRecoverable = true;
       }
     }
+    streamAdditions(writes)
+        .forEach(
+            write ->
+                write.mayBeErased |=
+                    mayExpire(write) || hasDestroyer(write, Set.of(Effect.POSSIBLE)));
   }
 
   /** Call it before another copy's writes may appear. */
@@ -161,6 +167,18 @@ final class BucketModel {
     forgetFormerPrimary();
   }
 
+  /** The copy that has the recoverable writes is the primary, or about to take over. */
+  void recordRecoveryByFailover() {
+    writes.stream()
+        .filter(write -> write.isRecoverable)
+        .forEach(write -> write.confirm(write.confirmedNanos));
+  }
+
+  /** The bucket has all its bytes in its own home. */
+  void recordResync() {
+    writes.forEach(write -> write.mayBeErased = false);
+  }
+
   void forgetFormerPrimary() {
     writes.forEach(write -> write.isRecoverable = false);
   }
@@ -174,6 +192,19 @@ final class BucketModel {
                     ? write.versionName == null || write.versionName.equals(versionName)
                     : !hasDestroyer(write, Set.of(Effect.CERTAIN)))
         .forEach(write -> write.mayLackBytes = true);
+  }
+
+  void allowAllLostBytes() {
+    writes.forEach(write -> write.mayLackBytes = true);
+  }
+
+  /**
+   * The primary's home has returned to a state with the writes from before {@code cutoffNanos}. A
+   * standby elsewhere still has those from before {@code standbyCompleteNanos}.
+   */
+  void recordRollback(long cutoffNanos, long standbyCompleteNanos) {
+    recordForcedFailover(cutoffNanos);
+    writes.forEach(write -> write.isRecoverable &= write.confirmedNanos < standbyCompleteNanos);
   }
 
   void takeBackup() {
@@ -216,7 +247,7 @@ final class BucketModel {
             write ->
                 info.getIsDeleteMarker()
                     ? info.getVersionName().equals(write.versionName)
-                    : write.kind == Kind.PUT && write.getMd5().equals(info.getMd5()))
+                    : write.kind == Kind.PUT && write.getSize() == info.getSize())
         .findAny();
   }
 

@@ -47,7 +47,9 @@ final class FaultInjector {
     DETOURS,
     /** Only late batches for those standbys, whose sources change their leaders. */
     LATE_BATCHES,
-    /** The faults of {@link #STANDBY} that damage no disk, since the operator's steps do that. */
+    /**
+     * Most faults of {@link #STANDBY}. Lost disks count together with the nodes that steps destroy.
+     */
     OPERATOR
   }
 
@@ -113,6 +115,7 @@ final class FaultInjector {
               List.of(
                   this::restartNode,
                   this::restartNode,
+                  this::replaceDiskUnlessTwoAreLost,
                   this::failWrites,
                   this::fillDisk,
                   this::cutPowerOfRegion,
@@ -228,6 +231,12 @@ final class FaultInjector {
     }
   }
 
+  private void replaceDiskUnlessTwoAreLost() {
+    if (cluster.damagedNodeIds.size() < ExtentRows.TOLERATED_FAILURE_COUNT) {
+      replaceDisk();
+    }
+  }
+
   private void restart(SimulatedNode node, DiskState diskState) {
     if (node.isRunning()) {
       node.crash();
@@ -268,7 +277,8 @@ final class FaultInjector {
     SimulatedNode node = chooseNode();
     InMemoryDisk disk = node.getDisk();
     disk.setDeviceSize(disk.getUsedBytes() + random.nextInt(500_000));
-    endLater("fill the disk of " + node.self.getName(), () -> disk.setDeviceSize(Long.MAX_VALUE));
+    endLater(
+        "fill the disk of " + node.self.getName(), () -> disk.setDeviceSize(cluster.deviceSize));
   }
 
   private void toggleShipHomeFirst() {

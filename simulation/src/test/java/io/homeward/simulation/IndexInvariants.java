@@ -33,6 +33,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 
 /** Checks the index after every command of every shard. */
 final class IndexInvariants {
@@ -50,6 +51,9 @@ final class IndexInvariants {
 
   /** False where a {@link BucketModel} checks the clients' writes instead. */
   boolean recordsKeyHistories = true;
+
+  /** Selects the copies, by id, whose awaited fragments I7 does not cover. */
+  LongPredicate mayAwaitReleasedBytes = _ -> false;
 
   private final Violations violations;
   private final KeyHistories histories;
@@ -336,7 +340,7 @@ final class IndexInvariants {
   /** Checks the fragments that any row has now, and those that a primary awaits. */
   private void checkRowFragments() {
     for (ReferenceShard shard : List.copyOf(shardsById.values())) {
-      List<Fragment> fragments = new ArrayList<>(shard.listAwaitedFragments());
+      List<Fragment> fragments = new ArrayList<>(shard.listAwaitedFragments(mayAwaitReleasedBytes));
       shard.listVersions().forEach(version -> fragments.addAll(version.fragments()));
       for (Fragment fragment : fragments) {
         violations.check(

@@ -9,12 +9,18 @@ import io.homeward.operations.api.AdminMessages.LostKey;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.object.ListedObject;
+import io.homeward.protocol.storage.ReadRequest;
+import io.homeward.shard.api.ExtentIds;
+import io.homeward.shard.state.ChangeQueues;
 import io.homeward.simulation.BucketModel.Write;
 import io.homeward.storage.StorageMethods;
 import io.homeward.testkit.SimulatedNetwork.Message;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -29,7 +35,9 @@ final class OperatedCluster {
   final List<BucketModel> buckets = new ArrayList<>();
 
   private final List<Predicate<Message>> backlogRules = new ArrayList<>();
+  private final Set<Long> onceDetachedIds = new HashSet<>();
   private long faultsEndNanos;
+  private Runnable reconnection = () -> {};
 
   OperatedCluster(long seed) {
     cluster =
@@ -42,6 +50,12 @@ final class OperatedCluster {
     cluster.invariants.recordsKeyHistories = false;
     cluster.invariants.isBucketMoving = true;
     cluster.invariants.keystreams.mayMoveUploads = true;
+    cluster.invariants.mayAwaitReleasedBytes = this::mayAwaitReleasedBytes;
+    cluster.invariants.setCommandListener(
+        _ ->
+            cluster.invariants.listSubscriptions().stream()
+                .filter(subscription -> !ChangeQueues.isAttached(subscription))
+                .forEach(each -> onceDetachedIds.add(each.getSubscriber().getStandbyBucketId())));
     faults = new FaultInjector(cluster, FaultInjector.Mix.OPERATOR);
     cli = new SimulatedCli(cluster, faults::record);
     workload = new OperatorWorkload(cluster, cli.unreachableRegions);
@@ -57,6 +71,12 @@ final class OperatedCluster {
 
   long getNanoTime() {
     return cluster.timeline.getNanoTime();
+  }
+
+  /** Returns the earliest nano time at which a node's clock can have shown {@code instant}. */
+  long parseNodeTime(String instant) {
+    long ageMillis = cluster.timeline.getEpochMillis() - Instant.parse(instant).toEpochMilli();
+    return getNanoTime() - cluster.maxClockOffset.plusMillis(ageMillis + 1).toNanos();
   }
 
   List<String> listNearbyRegions() {
@@ -78,6 +98,11 @@ final class OperatedCluster {
     }
     Duration period = Duration.ofMillis(cluster.choose(List.of(500, 3000, 10_000)));
     workload.startWrites(bucket, cluster.choose(getSnapshot().getRegionNames()), 6, period);
+    injectFaults(injectFault, period);
+  }
+
+  /** Injects up to three faults within {@code period}. */
+  void injectFaults(Runnable injectFault, Duration period) {
     for (int count = cluster.random.nextInt(4); count > 0; count--) {
       Duration delay = Duration.ofNanos(cluster.random.nextLong(period.toNanos()));
       cluster.timeline.schedule(delay, injectFault);
@@ -94,6 +119,30 @@ final class OperatedCluster {
   void awaitQuiescence() {
     workload.awaitWrites();
     cluster.runFor(Duration.ofNanos(Math.max(0, faultsEndNanos - getNanoTime())));
+  }
+
+  /** Cuts {@code region} off from the other regions and the operator. */
+  void isolateRegion(String region) {
+    faults.record("isolate " + region);
+    Predicate<Message> isolation = cluster.createIsolation(region);
+    cluster.dropRules.add(isolation);
+    cli.unreachableRegions.add(region);
+    reconnection =
+        () -> {
+          faults.record("reconnect " + region);
+          cluster.dropRules.remove(isolation);
+          cli.unreachableRegions.remove(region);
+        };
+  }
+
+  boolean hasIsolatedRegion() {
+    return !cli.unreachableRegions.isEmpty();
+  }
+
+  void reconnectRegion() {
+    if (hasIsolatedRegion()) {
+      reconnection.run();
+    }
   }
 
   /** No standby takes a batch from {@code region}. */
@@ -116,6 +165,19 @@ final class OperatedCluster {
                 && cluster.getRegion(message.targetNodeId()).equals(region)
                 && !cluster.getRegion(message.sourceNodeId()).equals(region)
                 && readers.contains(cluster.getRegion(message.sourceNodeId())));
+  }
+
+  /** No other region can read the extents of {@code home} in {@code region}. */
+  void holdExtents(String region, String home) {
+    addBacklog(
+        "extents of %s in %s".formatted(home, region),
+        message ->
+            message.body() instanceof ReadRequest request
+                && cluster.getRegion(message.targetNodeId()).equals(region)
+                && !cluster.getRegion(message.sourceNodeId()).equals(region)
+                && cluster
+                    .getHomeRegion(ExtentIds.getShardId(request.getKey().getExtentId()))
+                    .equals(home));
   }
 
   boolean hasBacklog() {
@@ -200,6 +262,7 @@ final class OperatedCluster {
                         }
                       }));
         } else if (!write.mayLackBytes
+            && !write.mayBeErased
             && !(isFormerHomeAway && entries.stream().allMatch(key -> key.mayRecover() != null))) {
           violations.add("%s is lost without consent: %s".formatted(write, entries));
         }
@@ -207,6 +270,19 @@ final class OperatedCluster {
     }
     cluster.await(Futures.collectAll(reads));
     return violations;
+  }
+
+  /**
+   * Nothing is held for a former primary, which may not know of its forced failover yet, or for a
+   * standby that was detached before it was promoted by force.
+   */
+  private boolean mayAwaitReleasedBytes(long copyId) {
+    return getSnapshot().getBuckets().stream()
+        .filter(primary -> primary.getSettings().getStandby().hasAbandonment())
+        .anyMatch(
+            primary ->
+                primary.getSettings().getStandby().getId() == copyId
+                    || (primary.getId() == copyId && onceDetachedIds.contains(copyId)));
   }
 
   private void addBacklog(String description, Predicate<Message> rule) {

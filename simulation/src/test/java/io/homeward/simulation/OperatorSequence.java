@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Runs random commands of an operator on three buckets, beside writes, faults and backlogs. A
@@ -35,6 +36,7 @@ final class OperatorSequence {
     DELETE_LOST_KEYS,
     BACKUP,
     RESTORE,
+    RESTORE_SOME_HOMES,
     DECOMMISSION_NODE,
     LOSE_NODES,
     REMOVE_REGION,
@@ -42,11 +44,22 @@ final class OperatorSequence {
     LOSE_HOME
   }
 
+  /** The steps that a seed favors, so that they often follow each other. */
+  private static final List<Set<Step>> FAVORED_STEPS =
+      List.of(
+          Set.of(),
+          Set.of(Step.FORCED_FAILOVER),
+          Set.of(Step.LOSE_HOME, Step.REMOVE_REGION, Step.DECOMMISSION_NODE),
+          Set.of(Step.LOSE_NEARBY_REGION, Step.LOSE_NODES, Step.MOVE),
+          Set.of(Step.BACKUP, Step.RESTORE, Step.RESTORE_SOME_HOMES, Step.MOVE));
+
   private final long seed;
   private final OperatedCluster system;
   private final SimulatedCluster cluster;
   private final StandbySteps standbys;
+  private final BackupSteps backups;
   private final TopologySteps topology;
+  private final Set<Step> favoredSteps;
   private final List<Step> steps = new ArrayList<>();
 
   /** Consecutive steps mostly share these, so that each meets what the last has left. */
@@ -59,7 +72,9 @@ final class OperatorSequence {
     system = new OperatedCluster(seed);
     cluster = system.cluster;
     standbys = new StandbySteps(system);
-    topology = new TopologySteps(system, standbys);
+    backups = new BackupSteps(system, standbys);
+    topology = new TopologySteps(system, standbys, backups);
+    favoredSteps = FAVORED_STEPS.get(Math.floorMod(seed, FAVORED_STEPS.size()));
   }
 
   /** Returns a summary that depends on every step, or throws an error that names the seed. */
@@ -109,23 +124,32 @@ final class OperatorSequence {
   }
 
   private void runRandomStep() {
-    if (!system.buckets.contains(bucket) || cluster.random.nextInt(3) == 0) {
+    if (!system.buckets.contains(bucket) || cluster.random.nextInt(4) == 0) {
       bucket = cluster.choose(system.buckets);
+    } else if (cluster.random.nextBoolean()) {
+      // The buckets of a home share its shards and extents.
+      List<String> names =
+          system.getSnapshot().listBucketNames(system.getPrimary(bucket).getHomeRegion());
+      bucket = cluster.choose(system.buckets.stream().filter(b -> names.contains(b.name)).toList());
     }
     List<String> regions = system.getSnapshot().getRegionNames();
     if (!regions.contains(uploadRegion) || cluster.random.nextInt(4) == 0) {
-      uploadRegion = cluster.choose(regions);
+      boolean isNearby = !system.listNearbyRegions().isEmpty() && cluster.random.nextBoolean();
+      uploadRegion = cluster.choose(isNearby ? system.listNearbyRegions() : regions);
     }
     Step step = cluster.choose(listPossibleSteps());
     steps.add(step);
     system.faults.record(
         "%s, with bucket=%s in %s and uploads in %s"
             .formatted(step, bucket.name, system.getPrimary(bucket).getHomeRegion(), uploadRegion));
-    startBacklog();
-    system.writeObjects(bucket, uploadRegion);
+    // The standby of a quiet bucket has heard nothing of the earlier steps.
+    if (cluster.random.nextInt(step == Step.FORCED_FAILOVER ? 2 : 6) > 0) {
+      startBacklog(step);
+      system.writeObjects(bucket, uploadRegion);
+    }
     runStep(step);
     // Otherwise the next command meets the faults, backlogs and background work of this one.
-    if (cluster.random.nextBoolean()) {
+    if (cluster.random.nextInt(system.hasBacklog() ? 3 : 2) == 0) {
       system.checkBuckets();
     }
   }
@@ -158,23 +182,30 @@ final class OperatorSequence {
     }
     // Without another region, a restore would return the map to the backup's too.
     if (!system.listNearbyRegions().isEmpty()) {
-      possible.addAll(Collections.nCopies(3, topology.hasBackup() ? Step.RESTORE : Step.BACKUP));
+      possible.addAll(
+          backups.hasBackup()
+              ? List.of(Step.RESTORE, Step.RESTORE_SOME_HOMES)
+              : Collections.nCopies(3, Step.BACKUP));
       possible.addAll(List.of(Step.REMOVE_REGION, Step.LOSE_NEARBY_REGION));
     }
     if (system.getSnapshot().getHomeRegionNames().size() > 2) {
       possible.add(Step.LOSE_HOME);
     }
-    return possible;
+    return possible.stream()
+        .flatMap(step -> Collections.nCopies(favoredSteps.contains(step) ? 5 : 1, step).stream())
+        .toList();
   }
 
-  private void startBacklog() {
+  private void startBacklog(Step step) {
     String home = system.getPrimary(bucket).getHomeRegion();
     List<String> regions = system.getSnapshot().getRegionNames();
-    switch (cluster.random.nextInt(8)) {
+    boolean isLoss =
+        Set.of(Step.LOSE_NODES, Step.LOSE_NEARBY_REGION, Step.LOSE_HOME).contains(step);
+    switch (cluster.random.nextInt(isLoss ? 5 : 12)) {
       case 0 -> system.holdRows(home);
       case 1 -> regions.forEach(region -> system.holdBytes(region, regions));
-      case 2 -> system.holdBytes(uploadRegion, regions);
-      case 3 -> system.holdBytes(uploadRegion, List.of(home));
+      case 2, 3 -> system.holdExtents(uploadRegion, home);
+      case 4 -> system.holdBytes(uploadRegion, List.of(home));
       default -> {}
     }
   }
@@ -198,8 +229,9 @@ final class OperatorSequence {
         system.checkBuckets();
         standbys.deleteLostKeys(bucket);
       }
-      case BACKUP -> topology.takeBackup();
-      case RESTORE -> topology.restoreBackup();
+      case BACKUP -> backups.takeBackup(bucket);
+      case RESTORE -> backups.restoreAllHomes();
+      case RESTORE_SOME_HOMES -> backups.restoreSomeHomes();
       case DECOMMISSION_NODE -> runWithFaults(topology::decommissionNode);
       case LOSE_NODES -> topology.loseNodes(chooseRegion(topology.listRegionsWithSpareNode()));
       case REMOVE_REGION ->
@@ -208,7 +240,7 @@ final class OperatorSequence {
           topology.loseNearbyRegion(chooseRegion(system.listNearbyRegions()));
       case LOSE_HOME ->
           topology.loseHome(
-              cluster.random.nextBoolean()
+              cluster.random.nextInt(4) > 0
                   ? system.getPrimary(bucket).getHomeRegion()
                   : cluster.choose(system.getSnapshot().getHomeRegionNames()));
     }

@@ -14,7 +14,10 @@ import io.homeward.protocol.cluster.VersioningState;
 import io.homeward.protocol.object.ListPage;
 import io.homeward.protocol.object.ListQuery;
 import io.homeward.protocol.object.ListedObject;
+import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.ObjectMetadata;
+import io.homeward.protocol.object.UploadCompletion;
+import io.homeward.protocol.object.UploadInfo;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.simulation.BucketModel.Kind;
 import io.homeward.simulation.BucketModel.Write;
@@ -128,6 +131,13 @@ final class OperatorWorkload {
                   cluster.timeline, Duration.ofNanos(cluster.random.nextLong(period.toNanos())))
               .thenCompose(
                   _ -> sendRandomWrite(bucket, each -> isAnywhere || each.equals(region))));
+    }
+  }
+
+  /** Writes one after another in {@code region}, with no other region's help. */
+  void writeLocally(BucketModel bucket, String region, int count) {
+    for (int index = 0; index < count; index++) {
+      cluster.await(sendRandomWrite(bucket, region::equals));
     }
   }
 
@@ -252,6 +262,9 @@ final class OperatorWorkload {
 
   /** Returns the version id in the answer. */
   private static CompletableFuture<String> applyWrite(CheckedClient client, Write write) {
+    if (write.kind == Kind.PUT && write.id % 5 == 0) {
+      return uploadAsPart(client, write).thenApply(VersionNames::getName);
+    }
     if (write.kind == Kind.PUT) {
       byte[] content = write.createContent();
       return client
@@ -260,7 +273,7 @@ final class OperatorWorkload {
               client.createAccess(),
               write.key,
               content.length,
-              ObjectMetadata.newBuilder().setContentType("write-" + write.id).build(),
+              ObjectMetadata.getDefaultInstance(),
               NO_CONDITION)
           .thenCompose(sink -> client.sendBody(sink, content, 0, Duration.ZERO))
           .thenApply(VersionNames::getName);
@@ -276,6 +289,26 @@ final class OperatorWorkload {
         .deleteObjects(client.createAccess(), List.of(deletion))
         .getFirst()
         .thenApply(result -> result.versionName());
+  }
+
+  private static CompletableFuture<ObjectInfo> uploadAsPart(CheckedClient client, Write write) {
+    byte[] content = write.createContent();
+    return client
+        .getStore()
+        .createUpload(client.createAccess(), UploadInfo.newBuilder().setKey(write.key).build())
+        .thenApply(UploadInfo::getUploadId)
+        .thenCompose(
+            uploadId ->
+                client
+                    .putPart(write.key, uploadId, 1, content)
+                    .thenCompose(
+                        part -> {
+                          var completion = UploadCompletion.newBuilder().setUploadId(uploadId);
+                          completion.addPartsBuilder().setPartNumber(1).setMd5(part.getMd5());
+                          return client
+                              .getStore()
+                              .completeUpload(client.createAccess(), write.key, completion.build());
+                        }));
   }
 
   private <T> T repeatUntilSuccess(

@@ -33,6 +33,7 @@ import io.homeward.shard.state.catalog.ExtentCatalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** A replica that never fails or lags, from which the invariants read a shard's true state. */
@@ -136,11 +137,11 @@ final class ReferenceShard {
   }
 
   /** Returns the fragments that the shard's primaries read from their former homes. */
-  List<Fragment> listAwaitedFragments() {
+  List<Fragment> listAwaitedFragments(LongPredicate isExcluded) {
     return listVersions().stream()
         .map(version -> version.key().getBucketId())
         .distinct()
-        .filter(bucketId -> !readSettings(bucketId).getIsStandby())
+        .filter(bucketId -> !readSettings(bucketId).getIsStandby() && !isExcluded.test(bucketId))
         .flatMap(bucketId -> listAwaited(bucketId).stream())
         .flatMap(row -> row.getFragmentsList().stream())
         .toList();

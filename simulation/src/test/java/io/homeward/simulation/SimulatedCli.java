@@ -79,6 +79,12 @@ final class SimulatedCli {
     return repeatWhileUnavailable(() -> call(method, request));
   }
 
+  /** Sends one request, and ignores its outcome. */
+  <Q, R> void startCall(AdminMethod<Q, R> method, Q request) {
+    log.accept("start " + method.path() + " with " + request);
+    chooseNode().findAdminApi().call(method, request);
+  }
+
   /** Omits the buckets of homes that do not answer. */
   List<LostKey> listLostKeys() {
     return readKeys(cursor -> runQuery(AdminMethods.LIST_LOST_KEYS, new PageRequest(cursor)));
@@ -164,7 +170,7 @@ final class SimulatedCli {
   }
 
   /** Other nodes would forward a change to a thread that the seed does not control. */
-  private <Q, R> R call(AdminMethod<Q, R> method, Q request) {
+  private SimulatedNode chooseNode() {
     List<SimulatedNode> candidates =
         cluster.nodes.stream()
             .filter(node -> node.findAdminApi() != null)
@@ -175,7 +181,11 @@ final class SimulatedCli {
     if (candidates.isEmpty()) {
       throw new AdminException(AdminException.UNAVAILABLE, "No index node runs");
     }
-    SimulatedNode node = cluster.choose(candidates);
+    return cluster.choose(candidates);
+  }
+
+  private <Q, R> R call(AdminMethod<Q, R> method, Q request) {
+    SimulatedNode node = chooseNode();
     SimulatedAdminApi api = node.findAdminApi();
     CompletableFuture<R> result = api.call(method, request);
     cluster.timeline.runUntil(

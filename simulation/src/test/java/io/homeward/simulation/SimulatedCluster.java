@@ -96,6 +96,9 @@ final class SimulatedCluster {
   final boolean hasDetours;
   final boolean hasAdminApi;
 
+  /** {@link Long#MAX_VALUE} overflows a node's capacity if it restarts with unwritten replicas. */
+  final long deviceSize;
+
   /** How far the clock of a process may be off, either way. */
   final Duration maxClockOffset;
 
@@ -159,6 +162,7 @@ final class SimulatedCluster {
     network.setDropFilter(this::inspectMessage);
     hasDetours = layout == Layout.THREE_HOMES_WITH_DETOURS;
     hasAdminApi = layout == Layout.FIVE_REGIONS;
+    deviceSize = hasAdminApi ? 1L << 40 : Long.MAX_VALUE;
     // The time that a forced failover prints says little unless the clocks agree.
     maxClockOffset = hasAdminApi && seed % 4 != 0 ? Duration.ofMillis(100) : Duration.ofMinutes(3);
     if (hasAdminApi) {

@@ -198,6 +198,7 @@ final class SimulatedNode {
           case OLD -> backup.takeSnapshot(scheduler);
           case EMPTY -> new InMemoryDisk(scheduler, cluster.random);
         };
+    disk.setDeviceSize(cluster.deviceSize);
     // Only a node with a slow disk uses its journal.
     disk.setLatency(
         self.getId() % 2 == 0 ? InMemoryDisk.FAST_LATENCY : InMemoryDisk.DEFAULT_LATENCY);

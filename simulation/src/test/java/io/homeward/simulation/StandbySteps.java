@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.view.Standbys;
-import io.homeward.operations.api.AdminMessages.BucketName;
+import io.homeward.operations.api.AdminMessages.Empty;
 import io.homeward.operations.api.AdminMessages.LostKey;
 import io.homeward.operations.api.AdminMethod;
 import io.homeward.operations.api.AdminMethods;
@@ -19,16 +19,15 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.StandbyBucket;
 import io.homeward.protocol.object.ListedObject;
 import io.homeward.simulation.SimulatedCli.Outcome;
-import io.homeward.testkit.SimulatedNetwork.Message;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's commands for standbys. Those without consent leave the models unchanged. */
 final class StandbySteps {
@@ -76,27 +75,33 @@ final class StandbySteps {
         chooseTimeout());
   }
 
-  /** Cuts the bucket's home off, fails over with consent, and lets that home return. */
+  /**
+   * Cuts the bucket's home off, and fails it over with consent, and at times that home's other
+   * buckets. Then that home returns.
+   */
   void forceFailoverOfIsolatedHome(BucketModel bucket) {
     system.awaitQuiescence();
     String home = system.getPrimary(bucket).getHomeRegion();
-    system.faults.record("isolate " + home);
-    Predicate<Message> isolation = cluster.createIsolation(home);
-    cluster.dropRules.add(isolation);
-    cli.unreachableRegions.add(home);
+    if (system.getSnapshot().getHomeRegionNames().size() > 2) {
+      cluster.waitUntil("a spread map", cluster::isMapSpread);
+    }
+    system.isolateRegion(home);
     // The home acknowledges writes until its lease ends.
     system.writeObjects(bucket, home);
     system.workload.startWrites(bucket, home, 4, Duration.ofSeconds(50));
-    if (forceFailover(bucket, system.faults::injectFault)) {
+    if (forceFailover(bucket, system.faults::injectFault) && system.hasIsolatedRegion()) {
       system.writeObjects(bucket, system.getPrimary(bucket).getHomeRegion());
       system.checkRows(bucket);
       if (!system.hasBacklog()) {
         system.checkBytes(List.of(bucket), /* isFormerHomeAway= */ true);
       }
+      for (BucketModel other : system.buckets) {
+        if (system.hasIsolatedRegion() && cluster.random.nextBoolean()) {
+          runCommandWhileAway(other, home);
+        }
+      }
     }
-    system.faults.record("reconnect " + home);
-    cluster.dropRules.remove(isolation);
-    cli.unreachableRegions.remove(home);
+    system.reconnectRegion();
   }
 
   /** Returns whether the standby has taken over. */
@@ -111,6 +116,11 @@ final class StandbySteps {
             /* acceptsLoss= */ true,
             Duration.ofMinutes(1));
     system.awaitQuiescence();
+    if (outcome == Outcome.INTERRUPTED) {
+      // After the restart of another voter, the map resumes only with those of the isolated home.
+      system.reconnectRegion();
+      cluster.runFor(Duration.ofSeconds(10));
+    }
     cluster.waitUntil(
         "the end of the failover", () -> getStandby(bucket).getFailoverAttempt() == 0);
     if (system.getPrimary(bucket).getId() == former.getId()) {
@@ -143,10 +153,11 @@ final class StandbySteps {
   void reconcileFormerPrimary(BucketModel bucket, boolean recovers) {
     system.releaseBacklogs();
     system.awaitQuiescence();
-    if (!getStandby(bucket).hasAbandonment()) {
+    if (!getStandby(bucket).hasAbandonment()
+        || system.getSnapshot().isRegionLost(getStandby(bucket).getHomeRegion())) {
       return;
     }
-    cluster.waitUntil("the former primary", () -> getStatus(bucket).state().equals("FROZEN"));
+    cluster.waitUntil("the former primary", () -> findStatus(bucket).state().equals("FROZEN"));
     List<LostWrite> writes =
         new ArrayList<>(cli.readLostWrites(AdminMethods.LIST_LOST_WRITES, bucket.name));
     Set<String> lostStates = Set.of("UNKNOWN", "UNREADABLE");
@@ -181,6 +192,22 @@ final class StandbySteps {
           .as("the resync")
           .isEqualTo(Outcome.DONE);
     }
+    bucket.recordResync();
+  }
+
+  /** Brings back what only the standby has kept in a rollback of the primary. */
+  void recoverFromStandby(BucketModel bucket) {
+    if (!getStandby(bucket).hasAbandonment()) {
+      StandbyStatus status = findStatus(bucket);
+      bucket.recordRecoveryByFailover();
+      if (status != null && status.state().equals("FROZEN") && !forceFailover(bucket, () -> {})) {
+        // Without a lease, a standby cannot replace a primary that runs.
+        bucket.recordForcedFailover(0);
+        bucket.forgetFormerPrimary();
+        changeStandby(AdminMethods.RESYNC_STANDBY, bucket, /* acceptsLoss= */ true, LONG_TIMEOUT);
+      }
+    }
+    reconcileFormerPrimary(bucket, /* recovers= */ true);
   }
 
   /** Call it after a check, which shows that the operator has accepted these losses. */
@@ -202,13 +229,31 @@ final class StandbySteps {
     return system.getPrimary(bucket).getSettings().getStandby();
   }
 
-  StandbyStatus getStatus(BucketModel bucket) {
-    return cli.runQuery(AdminMethods.GET_STANDBY_STATUS, new BucketName(bucket.name));
+  /** Returns null without a standby. */
+  @Nullable StandbyStatus findStatus(BucketModel bucket) {
+    return cli.runQuery(AdminMethods.GET_STATUS, new Empty()).standbys().stream()
+        .filter(status -> status.bucket().equals(bucket.name))
+        .findAny()
+        .orElse(null);
   }
 
   /** A short one interrupts the command, so that the next meets its background work. */
   Duration chooseTimeout() {
     return Duration.ofSeconds(cluster.choose(List.of(2, 15, 15, 40)));
+  }
+
+  private void runCommandWhileAway(BucketModel bucket, String absentHome) {
+    if (!Standbys.hasStandby(system.getPrimary(bucket))) {
+      addStandby(bucket);
+    } else if (system.getPrimary(bucket).getHomeRegion().equals(absentHome)
+        && cluster.random.nextBoolean()) {
+      forceFailover(bucket, system.faults::injectNetworkFault);
+    } else {
+      cluster
+          .<Consumer<BucketModel>>choose(
+              List.of(this::removeStandby, this::resyncStandby, this::moveBucket))
+          .accept(bucket);
+    }
   }
 
   private List<LostKey> listLostKeys(BucketModel bucket) {
@@ -251,11 +296,7 @@ final class StandbySteps {
     if (!matcher.find()) {
       return output.contains("may be missing") ? OptionalLong.of(0) : OptionalLong.empty();
     }
-    long ageMillis =
-        cluster.timeline.getEpochMillis() - Instant.parse(matcher.group(1)).toEpochMilli();
-    // That time is from the clock of a node.
-    return OptionalLong.of(
-        system.getNanoTime() - cluster.maxClockOffset.plusMillis(ageMillis + 1).toNanos());
+    return OptionalLong.of(system.parseNodeTime(matcher.group(1)));
   }
 
   private String chooseTarget(BucketModel bucket) {

@@ -3,10 +3,8 @@ package io.homeward.simulation;
 import static io.homeward.simulation.SimulatedCli.LONG_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.Standbys;
-import io.homeward.operations.api.AdminMessages.Empty;
 import io.homeward.operations.api.AdminMessages.LostKey;
 import io.homeward.operations.api.AdminMessages.LostKeyPage;
 import io.homeward.operations.api.AdminMessages.LostRemoval;
@@ -18,16 +16,13 @@ import io.homeward.operations.api.Progress;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.Role;
 import io.homeward.simulation.SimulatedCli.Outcome;
-import io.homeward.simulation.SimulatedNode.DiskState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
-/** The operator's removals of nodes and regions, and the backup and restore of all homes. */
+/** The operator's removals of nodes and regions. */
 final class TopologySteps {
   /** After this time, the other nodes take a destroyed one for down. */
   private static final Duration DETECTION_DELAY = Duration.ofSeconds(20);
@@ -38,19 +33,14 @@ final class TopologySteps {
   private final SimulatedCluster cluster;
   private final SimulatedCli cli;
   private final StandbySteps standbys;
+  private final BackupSteps backups;
 
-  /** Empty without a backup. The manual asks for a new one after a home's nodes have changed. */
-  private Map<Integer, Integer> commitCountsByGroupId = Map.of();
-
-  TopologySteps(OperatedCluster system, StandbySteps standbys) {
+  TopologySteps(OperatedCluster system, StandbySteps standbys, BackupSteps backups) {
+    this.backups = backups;
     this.system = system;
     this.standbys = standbys;
     cluster = system.cluster;
     cli = system.cli;
-  }
-
-  boolean hasBackup() {
-    return !commitCountsByGroupId.isEmpty();
   }
 
   /** Returns the regions that can do without one of their nodes. */
@@ -61,45 +51,6 @@ final class TopologySteps {
             region ->
                 snapshot.getNodes(region).size() > (snapshot.getShards(region).isEmpty() ? 3 : 5))
         .toList();
-  }
-
-  void takeBackup() {
-    system.releaseBacklogs();
-    system.awaitQuiescence();
-    long endNanos = system.getNanoTime() + LONG_TIMEOUT.toNanos();
-    while (!cli.runQuery(AdminMethods.GET_STATUS, new Empty()).regions().values().stream()
-        .allMatch(region -> Objects.equals(region.pendingBytes(), 0L))) {
-      assertThat(system.getNanoTime()).as("the wait for pending_bytes=0").isLessThan(endNanos);
-      cluster.runFor(Duration.ofSeconds(3));
-    }
-    List<SimulatedNode> homeNodes = stopHomes();
-    homeNodes.forEach(SimulatedNode::takeBackup);
-    commitCountsByGroupId =
-        Maps.toMap(system.getSnapshot().getGroupIds(), cluster.consensus::getCommitCount);
-    system.buckets.forEach(BucketModel::takeBackup);
-    homeNodes.forEach(node -> node.start(DiskState.CURRENT));
-    cluster.runFor(Duration.ofSeconds(10));
-  }
-
-  /** Every bucket must then be as it was at the backup. */
-  void restoreBackup() {
-    system.awaitQuiescence();
-    List<SimulatedNode> homeNodes = stopHomes();
-    commitCountsByGroupId.forEach(
-        (groupId, commitCount) -> {
-          cluster.consensus.resumeGroup(groupId, commitCount, /* isForced= */ true);
-          if (groupId != ClusterSnapshot.MAP_GROUP_ID) {
-            cluster.invariants.rollBackShard(groupId, commitCount);
-          }
-        });
-    system.buckets.forEach(BucketModel::restoreBackup);
-    standbys.mayHaveDamagedCopies = true;
-    homeNodes.forEach(node -> node.start(DiskState.OLD));
-    system.disturbCommand(cluster.choose(system.buckets), system.faults::injectNetworkFault);
-    cluster.runFor(Duration.ofSeconds(40));
-    // The map's leader may still point a bucket back at another copy.
-    system.awaitQuiescence();
-    system.buckets.forEach(system::checkRows);
   }
 
   void decommissionNode() {
@@ -151,6 +102,14 @@ final class TopologySteps {
     destroyRegion(home);
     cluster.invariants.unprotectExtents(home);
     discardBackupIfAtHome(home);
+    for (BucketModel bucket : system.buckets) {
+      // The failover may precede the removal, or else is refused.
+      if (system.getPrimary(bucket).getHomeRegion().equals(home)
+          && Standbys.hasStandby(system.getPrimary(bucket))
+          && cluster.random.nextBoolean()) {
+        standbys.forceFailover(bucket, system.faults::injectNetworkFault);
+      }
+    }
     removeLostRegion(home);
     system.getSnapshot().getLostShards().forEach(s -> cluster.invariants.removeShard(s.getId()));
     for (BucketModel bucket : List.copyOf(system.buckets)) {
@@ -193,16 +152,19 @@ final class TopologySteps {
       String name,
       BooleanSupplier isRemoved) {
     List<LostKey> keysAtRisk = cli.listKeysAtRisk(listMethod, name);
+    system.injectFaults(system.faults::injectNetworkFault, Duration.ofSeconds(3));
     var cautious = new LostRemoval(name, /* acceptDataLoss= */ false, /* force= */ false);
     cli.runOperation(removeMethod, _ -> cautious, DRAIN_TIMEOUT);
     if (!isRemoved.getAsBoolean()) {
       system.allowLostBytes(keysAtRisk);
       var forced = new LostRemoval(name, /* acceptDataLoss= */ true, /* force= */ true);
       long endNanos = system.getNanoTime() + LONG_TIMEOUT.toNanos();
-      // The command also waits for repairs, which a backlog may hold up.
-      while (cli.runOperation(removeMethod, _ -> forced, DRAIN_TIMEOUT) == Outcome.INTERRUPTED
+      // A fault may cause a refusal, and a backlog may hold up the repairs after the removal.
+      while (cli.runOperation(removeMethod, _ -> forced, DRAIN_TIMEOUT) != Outcome.DONE
           && !isRemoved.getAsBoolean()) {
         assertThat(system.getNanoTime()).as("the wait for the removal").isLessThan(endNanos);
+        system.awaitQuiescence();
+        cluster.runFor(Duration.ofSeconds(1));
       }
     }
     assertThat(isRemoved.getAsBoolean()).as("the removal of " + name).isTrue();
@@ -220,21 +182,10 @@ final class TopologySteps {
     }
   }
 
-  private List<SimulatedNode> stopHomes() {
-    system.faults.record("stop the homes");
-    List<SimulatedNode> nodes =
-        system.getSnapshot().getIndexNodes().stream()
-            .map(node -> cluster.getNode(node.getId()))
-            .toList();
-    nodes.forEach(SimulatedNode::crash);
-    // Unlike a connection, the simulated network would deliver a message to the next process.
-    cluster.runFor(Duration.ofSeconds(5));
-    return nodes;
-  }
-
+  /** The manual asks for a new backup after a home's nodes have changed. */
   private void discardBackupIfAtHome(String region) {
     if (system.getSnapshot().getHomeRegionNames().contains(region)) {
-      commitCountsByGroupId = Map.of();
+      backups.discardBackup();
     }
   }
 }
