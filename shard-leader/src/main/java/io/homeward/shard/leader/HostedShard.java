@@ -3,6 +3,7 @@ package io.homeward.shard.leader;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
+import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.Envelope;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -14,7 +15,10 @@ import java.util.function.Function;
  * it.
  */
 record HostedShard(
-    Scheduler scheduler, CompletableFuture<ShardReplica> replica, Semaphore writePermits) {
+    Scheduler scheduler,
+    CompletableFuture<ShardReplica> replica,
+    Semaphore writePermits,
+    LargeWriteWindow largeWrites) {
 
   /** What a replica holds during an election: about a second of the highest rate. */
   private static final int MAX_PENDING_WRITE_COUNT = 32_768;
@@ -23,7 +27,11 @@ record HostedShard(
   private static final int MAX_LEADER_WRITE_COUNT = 8192;
 
   HostedShard(Scheduler scheduler, CompletableFuture<ShardReplica> replica) {
-    this(scheduler, replica, new Semaphore(MAX_PENDING_WRITE_COUNT));
+    this(
+        scheduler,
+        replica,
+        new Semaphore(MAX_PENDING_WRITE_COUNT),
+        new LargeWriteWindow(scheduler));
   }
 
   boolean isLeader() {
@@ -45,7 +53,11 @@ record HostedShard(
     if (!writePermits.tryAcquire()) {
       return CompletableFuture.completedFuture(Envelope.of(ShardResponse.getDefaultInstance()));
     }
-    return call(opened -> opened.handleRequest(request))
+    boolean isLarge = request.getSerializedSize() > CallOptions.MAX_UNSHEDDABLE_BYTES;
+    return call(opened ->
+            isLarge && opened.isLeader()
+                ? largeWrites.submitWrite(request, () -> opened.handleRequest(request))
+                : opened.handleRequest(request))
         .whenComplete((_, _) -> writePermits.release());
   }
 }

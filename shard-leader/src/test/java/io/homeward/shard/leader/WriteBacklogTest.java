@@ -3,6 +3,7 @@ package io.homeward.shard.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.common.Futures;
+import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.testkit.SimulatedScheduler;
@@ -84,6 +85,23 @@ class WriteBacklogTest {
     scheduler.await(Futures.collectAll(answers));
 
     assertThat(relayedCount).hasValue(0);
+  }
+
+  @Test
+  void takesSmallWritesAheadOfLargeOnesBeyondItsWindow() {
+    client.put("key", "warm-up");
+    for (int index = 0; index < 1000; index++) {
+      PutObject.Builder put = client.createPut("key", "x");
+      put.getInfoBuilder().getMetadataBuilder().setContentType("t".repeat(8000));
+      answers.add(client.startPut(put).answer());
+    }
+    CompletableFuture<ObjectInfo> small = client.startPut(client.createPut("key", "x")).answer();
+
+    List<ObjectInfo> large = scheduler.await(Futures.collectAll(answers));
+
+    assertThat(large)
+        .filteredOn(each -> each.getVersion() > small.resultNow().getVersion())
+        .hasSizeGreaterThan(400);
   }
 
   private void startPuts(SimulatedIndex.Client sender, int count) {

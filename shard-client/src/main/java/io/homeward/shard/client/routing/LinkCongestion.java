@@ -8,8 +8,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which of the pacers' queues between this node and one home region are long. A node's routers
- * share it, since each may have too few calls to tell. Thread-safe.
+ * Which of the pacers' queues between this node and one home region are long, or those of its
+ * leaders for the same writes. A node's routers share it, since each may have too few calls to
+ * tell. Thread-safe.
  */
 final class LinkCongestion {
   /** How long one late or dropped call shows that its queue is long. */

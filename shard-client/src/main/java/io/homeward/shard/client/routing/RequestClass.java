@@ -74,6 +74,11 @@ enum RequestClass {
         || request.getQuery().getBucketId() != 0;
   }
 
+  /** The polls for standbys' checkpoints are many and not urgent, so they are sent only once. */
+  static boolean isRedundant(ShardRequest request) {
+    return !request.getQuery().getStandby().hasSourceState();
+  }
+
   TrafficClass getTrafficClass() {
     return trafficClass;
   }

@@ -30,7 +30,7 @@ final class ShardCall {
   private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** With less time left, another attempt at an overloaded leader would end without an answer. */
-  private static final long MIN_OVERLOADED_RETRY_NANOS = Duration.ofMillis(1500).toNanos();
+  private static final long MIN_OVERLOADED_RETRY_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final RpcClient rpcClient;
   private final Scheduler scheduler;
@@ -59,6 +59,9 @@ final class ShardCall {
 
   /** The attempts that an overloaded leader has refused. */
   private int refusedAttemptCount;
+
+  /** The attempts that the leader has answered with a demand for a check, and not logged. */
+  private int uncheckedAttemptCount;
 
   /** Whether the leader refused the last attempt, so that a relay would only add to its load. */
   private boolean isLeaderOverloaded;
@@ -119,7 +122,7 @@ final class ShardCall {
         new CallOptions(
             route.selectTrafficClass(request, requestClass),
             Duration.ofNanos(deadlineNanos - sentNanos),
-            /* isRedundant= */ true,
+            RequestClass.isRedundant(request),
             RequestClass.isSheddable(request));
     scheduleAttempt(
         Math.min(route.getHedgeDelayNanos(), MAX_HEDGE_DELAY_NANOS)
@@ -147,7 +150,7 @@ final class ShardCall {
   }
 
   private boolean isEveryAttemptShed() {
-    return droppedAttemptCount + refusedAttemptCount == attemptCount;
+    return droppedAttemptCount + refusedAttemptCount + uncheckedAttemptCount == attemptCount;
   }
 
   /** Refuses a call that a send queue has dropped, since another attempt would meet that queue. */
@@ -196,7 +199,7 @@ final class ShardCall {
                   lateNanos,
                   nowNanos);
           boolean hasWaitedForLink =
-              route.observeLinkWait(request, response.message(), lateNanos, nowNanos);
+              route.observeWait(request, response.message(), lateNanos, nowNanos);
           if (requestClass == RequestClass.SMALL && !hasWaitedForLink) {
             route.observeLatency(sentNanos, endNanos);
           }
@@ -211,6 +214,7 @@ final class ShardCall {
       }
       if (response.message().getNeedsConnectionCheck()) {
         route.observeAnswer(nodeId, nowNanos);
+        uncheckedAttemptCount++;
         // Later writes of the key wait, so the answer takes the path that has just worked.
         if (!result.isDone() && attempt >= primaryAttempt) {
           timer.cancel();
@@ -236,7 +240,7 @@ final class ShardCall {
     boolean isRefused = response != null && !response.message().hasLeader();
     isLeaderOverloaded = response != null && response.message().getIsOverloaded();
     long remainingNanos = deadlineNanos - scheduler.getNanoTime();
-    if (isLeaderOverloaded && isEveryAttemptShed() && remainingNanos < MIN_OVERLOADED_RETRY_NANOS) {
+    if (isLeaderOverloaded && remainingNanos < MIN_OVERLOADED_RETRY_NANOS) {
       // A relay of an earlier release may have sent another copy, which is valid until then.
       scheduleAttempt(remainingNanos);
     } else if (!isRefused && attemptCount - primaryAttempt + 1 < route.getHostNodeIds().size()) {
@@ -258,7 +262,8 @@ final class ShardCall {
     boolean isRelayed = attemptCount > primaryAttempt && holderNodeId != NO_NODE;
     if (nowNanos - deadlineNanos < 0
         && (route.isWaitingForLink(holderNodeId, lastRequest, nowNanos)
-            || (droppedAttemptCount > 0 && holderNodeId != NO_NODE))) {
+            || (droppedAttemptCount > 0 && holderNodeId != NO_NODE)
+            || (refusedAttemptCount > 0 && holderNodeId == route.getPreferredNodeId()))) {
       scheduleAttempt(RETRY_DELAY_NANOS);
     } else if (nowNanos - deadlineNanos >= 0 || route.tryHedge(holderNodeId, isRelayed, nowNanos)) {
       timedAttemptCount++;

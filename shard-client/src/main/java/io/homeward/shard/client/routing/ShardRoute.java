@@ -38,6 +38,9 @@ final class ShardRoute {
   /** A call that is this late has waited for more than a retransmission. */
   private static final long MIN_CONGESTED_LATE_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** Below the latency at which a leader makes large writes wait. */
+  private static final long MIN_CONGESTED_SERVICE_NANOS = Duration.ofMillis(250).toNanos();
+
   /** The delay that an overloaded leader's refusal counts as. It exceeds admission's target. */
   private static final long REFUSAL_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -252,9 +255,7 @@ final class ShardRoute {
    */
   void observeDrop(ShardRequest request, long sentNanos, long nowNanos) {
     PacedQueue queue = LinkCongestion.findQueue(request);
-    if (queue != null) {
-      queueDelays.getCongestion().markCongested(queue, nowNanos);
-    }
+    markCongested(request, nowNanos);
     if (queue == null || queue == PacedQueue.READS) {
       queueDelays.observeDelay(
           request,
@@ -266,6 +267,7 @@ final class ShardRoute {
 
   /** Counts a leader's refusal as delay. That of a costly batch says nothing about small writes. */
   void observeRefusal(ShardRequest request, long nowNanos) {
+    markCongested(request, nowNanos);
     if (request.getCommand().getWrite().getDeleteObjects().getObjectsCount() > 1) {
       queueDelays.getMeter(IndexQueue.LARGE_WRITES).addSample(REFUSAL_DELAY_NANOS, nowNanos);
     } else {
@@ -273,9 +275,22 @@ final class ShardRoute {
     }
   }
 
-  /** Returns whether a large commit or response has waited for the pacer, and records that. */
-  boolean observeLinkWait(
-      ShardRequest request, ShardResponse response, long lateNanos, long nowNanos) {
+  private void markCongested(ShardRequest request, long nowNanos) {
+    PacedQueue queue = LinkCongestion.findQueue(request);
+    if (queue != null) {
+      queueDelays.getCongestion().markCongested(queue, nowNanos);
+    }
+  }
+
+  /**
+   * Records that a large call has waited for the pacer, or a large write at its leader. Returns
+   * whether it has waited for the pacer.
+   */
+  boolean observeWait(ShardRequest request, ShardResponse response, long lateNanos, long nowNanos) {
+    if (request.getCommand().hasWrite()
+        && 1000L * response.getServiceMicros() > MIN_CONGESTED_SERVICE_NANOS) {
+      markCongested(request, nowNanos);
+    }
     if (lateNanos - 1000L * response.getServiceMicros() < MIN_CONGESTED_LATE_NANOS) {
       return false;
     }

@@ -204,6 +204,21 @@ class ShardCallOverloadTest {
   }
 
   @Test
+  void hedgesNoLargeCommitAfterTheLeaderHasRefusedOne() {
+    CompletableFuture<?> refused = startCall(createCommit(7000));
+    attempts
+        .getLast()
+        .response()
+        .complete(Envelope.of(ShardResponse.newBuilder().setIsOverloaded(true).build()));
+    attempts.clear();
+
+    var _ = startCall(createCommit(7000));
+    getStatus(refused);
+
+    assertThat(attempts).as("the repetition and the second commit").hasSize(2);
+  }
+
+  @Test
   void refusesALookupWhoseResponseWasDropped() {
     CompletableFuture<?> result = startCall(createLookup());
 
