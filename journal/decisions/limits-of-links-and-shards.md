@@ -30,3 +30,26 @@ a response's size. A new traffic class would need a further connection from each
 
 **Wrong guess.** Batch deletes and completions seemed to collapse too, at 0 to 24%. The load had reused five sets of keys and one upload. A write that arrives late behind
 another write of its key is [sent again](abandoned-writes.md), so on a congested link a few hot keys double their own bytes. With distinct keys both reached 97%. That limit remains.
+
+## An hour of mixed load
+
+Ten nodes in two homes with `dev`'s memory served 50 requests per second for 65 minutes, before the changes above: uploads, reads, copies, tags, listings, versions,
+multipart uploads, batch deletes, abandoned transfers, new and deleted buckets, a standby, and a webhook that failed 3% of its requests. The live data was constant.
+The figures are sums over all nodes, after a full collection.
+
+| Minute | 10 | 20 | 30 | 40 | 50 | 60 | 65 |
+|---|---|---|---|---|---|---|---|
+| Heap, MB, including what the collector left uncompacted | 365 | 394 | 456 | 434 | 498 | 448 | 494 |
+| Chunks of Netty's pool | 180 | 180 | 180 | 182 | 184 | 184 | 184 |
+| Threads | 660 | 688 | 697 | 700 | 660 | 652 | 701 |
+| Descriptors | 2,919 | 3,120 | 3,182 | 3,366 | 3,502 | 3,545 | 3,560 |
+| Extents, MB | 356 | 317 | 352 | 368 | 388 | 386 | 449 |
+| Raft logs, MB | 89 | 155 | 218 | 265 | 312 | 375 | 395 |
+
+No node exited and no read was wrong. About 500 requests got 503 in the quarter of an hour in which other work raised the machine's load average to 300.
+
+Direct memory was counted only in chunks, and threads and extents were level. Three things still grew, and class histograms and the code show a limit for each, which the hour did not reach:
+
+- The heap, by 1 MB per node in ten minutes. Byte arrays made up most of that, as fits the cache of first bytes (32 MB). The rest were `AppendTimes` (4,096 replicas) and `PartDirectory` (20,000 extents).
+- Descriptors, mostly as connection pools grew during stalls, to eight connections each.
+- The Raft logs, which are cut after 32 MiB per group. The first home's five nodes had 62 MB each, for three groups.
