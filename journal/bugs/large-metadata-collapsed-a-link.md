@@ -19,3 +19,6 @@ The same work found two smaller faults.
 **Cost.** Each node probes each link once a second while it is idle. A call with such a message takes one lock more.
 
 **Tests.** `OverloadedLinkTest.shedsOnlyTheControlCallsThatAllowIt`, `CallPacingTest`, `LinkCoordinatorTest` and `ShardCallOverloadTest`.
+
+**Caused by the fix.** Frames that were queued within 20 ms of each other no longer took turns, so a burst of large listings shared the link and could all time out.
+`PacedTrafficTest` showed it. That tolerance now applies only to frames that take at most four writes.

@@ -9,6 +9,7 @@ small uploads included. Hedges sent each batch about five times.
 
 **Fix.** Writes above 600 bytes pass a window, which settles at the bytes that the shard commits in 300 ms. The excess waits at the leader, newest first, and is refused after 60% of its
 timeout. An earlier refusal would make the gateway send the bytes again. A gateway does not hedge large writes for 5 s after one was slow or refused.
+A model's review found that writes of one busy key could fill the window while they waited for a predecessor's checked copy. That copy now passes it.
 
 **Cost.** During those 5 s, a large write to a leader that has hung is repeated only once that leader is reported down or replaced.
 

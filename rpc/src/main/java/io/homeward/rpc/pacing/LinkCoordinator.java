@@ -23,7 +23,7 @@ final class LinkCoordinator {
    */
   private static final long CALL_LIMIT_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private static final long UNLIMITED_BYTES_PER_SECOND = 1L << 36;
+  static final long UNLIMITED_BYTES_PER_SECOND = 1L << 36;
 
   /** Reads go first, but under contention get only this share. */
   static final double READ_SHARE = 1.0 / 6;

@@ -115,7 +115,12 @@ final class LinkSender {
     prober = new LinkProber(client);
     machineLimit = new MachineLimit(reportedNanos);
     calls = new PacedTraffic(reportedNanos, this::requestWake);
-    calls.setRate(LinkCoordinator.INITIAL_BYTES_PER_SECOND, reportedNanos);
+    calls.setRate(
+        (double)
+            (isRateFixed
+                ? LinkCoordinator.INITIAL_BYTES_PER_SECOND
+                : LinkCoordinator.UNLIMITED_BYTES_PER_SECOND),
+        reportedNanos);
     reads = new PacedTraffic(reportedNanos, this::requestWake);
     copies = new PacedTraffic(reportedNanos, this::requestWake);
     forwardedCopies = new PacedTraffic(reportedNanos, this::requestWake);
@@ -165,7 +170,10 @@ final class LinkSender {
 
       @Override
       public void offer(PacedStream stream) {
-        recordCall(targetNodeId);
+        // Other frames wait too, behind a full socket.
+        if (areCallsSheddable.getAsBoolean()) {
+          recordCall(targetNodeId);
+        }
         calls.offer(stream, thread);
       }
 

@@ -33,10 +33,12 @@ final class PacedTraffic {
   private static final long MIN_PRIORITY_WAIT_NANOS = Duration.ofMillis(200).toNanos();
 
   /**
-   * Frames that were queued this close together do not yield to each other. Otherwise each short
-   * frame would wait for the next pass of its thread.
+   * A short frame does not yield to one that is older by less than this. Otherwise each would wait
+   * for the next pass of its thread.
    */
   private static final long PRIORITY_TOLERANCE_NANOS = Duration.ofMillis(20).toNanos();
+
+  private static final long MAX_SHORT_FRAME_WRITES = 4;
 
   /** No frame yields to a thread that has not looked at its streams for this long. */
   private static final long MAX_PRIORITY_AGE_NANOS = Duration.ofMillis(50).toNanos();
@@ -176,9 +178,10 @@ final class PacedTraffic {
       }
       long waitNanos = stream.getUrgentWaitNanos(nowNanos);
       // A write must not begin the frame after it, which could then no longer be dropped.
-      return waitNanos > 0 && waitNanos < minUrgentWaitNanos - PRIORITY_TOLERANCE_NANOS
-          ? 0
-          : stream.getNextFrameBytes();
+      long frameBytes = stream.getNextFrameBytes();
+      long toleranceNanos =
+          frameBytes <= MAX_SHORT_FRAME_WRITES * writeBytes ? PRIORITY_TOLERANCE_NANOS : 0;
+      return waitNanos > 0 && waitNanos < minUrgentWaitNanos - toleranceNanos ? 0 : frameBytes;
     }
 
     private boolean reserveNextWrite(long nowNanos) {

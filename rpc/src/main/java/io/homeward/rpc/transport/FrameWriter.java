@@ -200,7 +200,13 @@ final class FrameWriter implements PacedStream {
 
   @Override
   public long getSendableBytes() {
-    return channel.isWritable() && !isStalled ? getHeldBytes() : 0;
+    if (!channel.isWritable() || isStalled) {
+      return 0;
+    }
+    // The rate of calls may be unlimited.
+    return budget != null && budget.isForCalls()
+        ? Math.min(getHeldBytes(), MAX_CHANNEL_BYTES)
+        : getHeldBytes();
   }
 
   @Override

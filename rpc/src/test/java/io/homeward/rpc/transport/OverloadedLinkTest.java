@@ -93,10 +93,20 @@ class OverloadedLinkTest {
             .toList();
     CompletableFuture<Optional<Reason>> otherCall = startCall(client, isRequestLarge, unsheddable);
 
+    List<CompletableFuture<Envelope<Int32Value>>> smallCalls =
+        IntStream.range(0, 1000).mapToObj(_ -> startSmallCall(client, sheddable)).toList();
+
+    Futures.collectAll(smallCalls).join().forEach(response -> response.payload().release());
     assertThat(Futures.collectAll(calls).join())
         .contains(Optional.empty(), Optional.of(expectedReason));
     assertThat(otherCall.join()).isEmpty();
     assertThat(startCall(client, isRequestLarge, sheddable).join()).isEmpty();
+  }
+
+  private static CompletableFuture<Envelope<Int32Value>> startSmallCall(
+      RpcClient client, CallOptions options) {
+    var request = new Envelope<>(Int32Value.of(100), Unpooled.wrappedBuffer(CONTENT, 0, 100));
+    return client.callWithPayload(2, FETCH, request, options);
   }
 
   private static CompletableFuture<Optional<Reason>> startCall(

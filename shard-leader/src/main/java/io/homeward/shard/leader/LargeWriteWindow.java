@@ -5,6 +5,7 @@ import io.homeward.common.Deadlines;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.index.ShardRequest;
 import io.homeward.protocol.index.ShardResponse;
+import io.homeward.protocol.index.Write;
 import io.homeward.rpc.Envelope;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -37,20 +38,29 @@ final class LargeWriteWindow {
   /** The part of its timeout after which a waiting write is refused. */
   private static final int MAX_WAIT_PERCENT = 60;
 
+  private record WriteKey(long sessionId, long sequence) {}
+
   private static final class Entry {
+    final WriteKey key;
     final int sizeBytes;
     final Supplier<CompletableFuture<Envelope<ShardResponse>>> serve;
     final CompletableFuture<Envelope<ShardResponse>> response = new CompletableFuture<>();
     Cancellable timer = () -> {};
 
-    Entry(int sizeBytes, Supplier<CompletableFuture<Envelope<ShardResponse>>> serve) {
-      this.sizeBytes = sizeBytes;
+    Entry(ShardRequest request, Supplier<CompletableFuture<Envelope<ShardResponse>>> serve) {
+      Write write = request.getCommand().getWrite();
+      key = new WriteKey(write.getSessionId(), write.getSequence());
+      sizeBytes = request.getSerializedSize();
       this.serve = serve;
     }
   }
 
   private final Scheduler scheduler;
   private final SequencedSet<Entry> waitingEntries = new LinkedHashSet<>();
+
+  /** The writes whose next copy passes, since those in the window may wait for it. */
+  private final SequencedSet<WriteKey> awaitedChecks = new LinkedHashSet<>();
+
   private long windowBytes = USUAL_WINDOW_BYTES;
   private long runningBytes;
   private long waitingBytes;
@@ -62,8 +72,8 @@ final class LargeWriteWindow {
   /** Returns the result of {@code serve}, or {@link LeaderRelay#OVERLOADED} without running it. */
   CompletableFuture<Envelope<ShardResponse>> submitWrite(
       ShardRequest request, Supplier<CompletableFuture<Envelope<ShardResponse>>> serve) {
-    var entry = new Entry(request.getSerializedSize(), serve);
-    if (runningBytes < windowBytes) {
+    var entry = new Entry(request, serve);
+    if (awaitedChecks.remove(entry.key) || runningBytes < windowBytes) {
       startWrite(entry);
       return entry.response;
     }
@@ -98,7 +108,9 @@ final class LargeWriteWindow {
         .whenComplete(
             (response, failure) -> {
               // A task, so that writes which end at once do not start each other recursively.
-              scheduler.execute(() -> finishWrite(entry.sizeBytes, startNanos));
+              ShardResponse message =
+                  failure == null ? response.message() : ShardResponse.getDefaultInstance();
+              scheduler.execute(() -> finishWrite(entry, message, startNanos));
               if (failure == null) {
                 entry.response.complete(response);
               } else {
@@ -107,8 +119,16 @@ final class LargeWriteWindow {
             });
   }
 
-  private void finishWrite(int sizeBytes, long startNanos) {
-    long latencyNanos = scheduler.getNanoTime() - startNanos;
+  private void finishWrite(Entry entry, ShardResponse response, long startNanos) {
+    if (response.getNeedsConnectionCheck()
+        && awaitedChecks.add(entry.key)
+        && awaitedChecks.size() > MAX_WAITING_COUNT) {
+      awaitedChecks.removeFirst();
+    }
+    int sizeBytes = entry.sizeBytes;
+    // The wait for earlier writes of the key says nothing about the log.
+    long latencyNanos =
+        Math.max(0, scheduler.getNanoTime() - startNanos - 1000L * response.getHeldMicros());
     if (latencyNanos > TARGET_LATENCY_NANOS) {
       windowBytes -= sizeBytes - sizeBytes * TARGET_LATENCY_NANOS / latencyNanos;
     } else if (windowBytes < USUAL_WINDOW_BYTES || runningBytes >= windowBytes / 2) {

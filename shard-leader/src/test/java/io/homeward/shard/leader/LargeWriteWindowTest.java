@@ -47,6 +47,24 @@ class LargeWriteWindowTest {
     assertThat(commitCount).isEqualTo(2000);
   }
 
+  @Test
+  void passesTheCheckedCopyOfAWriteThroughAFullWindow() {
+    var needsCheck = Envelope.of(ShardResponse.newBuilder().setNeedsConnectionCheck(true).build());
+    var request = ShardRequest.newBuilder();
+    request.getCommandBuilder().getWriteBuilder().getPutObjectBuilder().setKey("k".repeat(10_000));
+    ShardRequest first = request.build();
+    var _ = window.submitWrite(first, () -> CompletableFuture.completedFuture(needsCheck));
+    for (int sequence = 1; sequence < 1000; sequence++) {
+      request.getCommandBuilder().getWriteBuilder().setSequence(sequence);
+      var _ = window.submitWrite(request.build(), CompletableFuture::new);
+    }
+    scheduler.runFor(Duration.ofMillis(100));
+
+    var _ = window.submitWrite(first, this::commitWrite);
+
+    assertThat(startCount).isEqualTo(1);
+  }
+
   private void offerWrites(int count, Duration interval) {
     var request = ShardRequest.newBuilder().setTimeoutMillis((int) TIMEOUT.toMillis());
     request.getCommandBuilder().getWriteBuilder().getPutObjectBuilder().setKey("k".repeat(10_000));
