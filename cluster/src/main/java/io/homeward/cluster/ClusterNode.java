@@ -167,7 +167,7 @@ public final class ClusterNode implements AutoCloseable {
         new MapService(self.getId(), copy, trust, versionCollector, groupHost, groups, client)
             .start(server));
     subscriptions.add(
-        new Heartbeats(self, copy, gossip, client, health).start(server, this::createReport));
+        new Heartbeats(self, copy, view, gossip, client, health).start(server, this::createReport));
   }
 
   /**

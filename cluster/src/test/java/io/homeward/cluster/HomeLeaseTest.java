@@ -2,7 +2,9 @@ package io.homeward.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.bootstrap.InitialMap;
+import io.homeward.cluster.map.MapVersionCollector;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
@@ -42,6 +44,18 @@ class HomeLeaseTest {
 
     assertThat(listServingNodeIds("fra")).isEmpty();
     assertThat(listServingNodeIds("sin")).hasSize(5);
+  }
+
+  @Test
+  void confirmsAnAdminKeyWithoutALeaseOnlyForARecovery() {
+    MapVersionCollector survey = cluster.getNode(6).getVersionCollector();
+    cluster.isolateRegion("fra");
+    assertThat(cluster.awaitFailure(survey.confirmSnapshot())).isNull();
+
+    removeHome("fra");
+
+    assertThat(cluster.awaitFailure(survey.confirmSnapshot())).isEqualTo(Reason.UNAVAILABLE);
+    assertThat(cluster.awaitFailure(survey.confirmSnapshotForRecovery())).isNull();
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.homeward.cluster.ClusterMethods;
 import io.homeward.cluster.map.MapCopy;
 import io.homeward.cluster.map.MapGossip;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.ClusterView;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.protocol.cluster.HeartbeatRequest;
@@ -40,6 +41,7 @@ public final class Heartbeats {
 
   private final Node self;
   private final MapCopy copy;
+  private final ClusterView view;
   private final MapGossip gossip;
   private final RpcClient client;
   private final Scheduler scheduler;
@@ -55,7 +57,13 @@ public final class Heartbeats {
   private boolean isOutdated = true;
 
   public Heartbeats(
-      Node self, MapCopy copy, MapGossip gossip, RpcClient client, HealthTable healthTable) {
+      Node self,
+      MapCopy copy,
+      ClusterView view,
+      MapGossip gossip,
+      RpcClient client,
+      HealthTable healthTable) {
+    this.view = view;
     this.self = self;
     this.copy = copy;
     this.gossip = gossip;
@@ -239,6 +247,8 @@ public final class Heartbeats {
             .setOwnRegion(shorten.apply(table.createReport()));
     response.setSavedMapVersion(copy.getSavedVersion());
     response.setHasMapLeaderContact(copy.hasLeaderContact());
+    response.setLacksHomeLease(
+        self.getRolesList().contains(Role.ROLE_INDEX) && !view.mayServeHome());
     response.setIsCallerUnknown(copy.getSnapshot().findNode(sourceNodeId).isEmpty());
     if (request.getIncludesRemoteRegions()) {
       remoteRegions

@@ -24,16 +24,20 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
  * Asks nodes for the versions of their map copies, which needs no leader. The withdrawal of an
  * admin key succeeds only once every index node has it, so any one index node can confirm such a
- * key. Any thread may call.
+ * key, unless its home has no lease and so may have been removed. Any thread may call.
  */
 public final class MapVersionCollector {
-  /** {@code informedNodes} are those of {@code nodes} that have had a map from the map's leader. */
-  record Answers(List<Node> nodes, List<Node> informedNodes) {}
+  /**
+   * {@code informedNodes} are those of {@code nodes} that have had a map from the map's leader, and
+   * {@code leaselessNodes} those that lack their home's lease.
+   */
+  record Answers(List<Node> nodes, List<Node> informedNodes, List<Node> leaselessNodes) {}
 
   private static final CallOptions OPTIONS =
       new CallOptions(TrafficClass.CONTROL, Duration.ofMillis(1500));
@@ -60,9 +64,18 @@ public final class MapVersionCollector {
 
   /**
    * Returns a snapshot with every successful withdrawal of an admin key. Fails with {@code
-   * UNAVAILABLE} if no index node answers.
+   * UNAVAILABLE} if no index node with a lease answers.
    */
   public CompletableFuture<ClusterSnapshot> confirmSnapshot() {
+    return confirmSnapshot(/* requiresLease= */ true);
+  }
+
+  /** Needs no lease, since a home must be able to resume the map after the loss of all others. */
+  public CompletableFuture<ClusterSnapshot> confirmSnapshotForRecovery() {
+    return confirmSnapshot(/* requiresLease= */ false);
+  }
+
+  private CompletableFuture<ClusterSnapshot> confirmSnapshot(boolean requiresLease) {
     return Futures.startOn(
         client.getScheduler(),
         () -> {
@@ -70,7 +83,7 @@ public final class MapVersionCollector {
           CompletableFuture<?> refresh = view.refresh().thenAccept(result::complete);
           CompletableFuture<?> survey =
               Futures.sleep(client.getScheduler(), HEDGE_DELAY)
-                  .thenCompose(_ -> result.isDone() ? result : fetchNewestCopy())
+                  .thenCompose(_ -> result.isDone() ? result : fetchNewestCopy(requiresLease))
                   .thenAccept(result::complete);
           CompletableFuture.allOf(refresh, survey)
               .exceptionally(
@@ -78,8 +91,9 @@ public final class MapVersionCollector {
                     result.completeExceptionally(
                         new ClusterException(
                             ClusterException.Reason.UNAVAILABLE,
-                            "This node reaches no index node, so it cannot tell whether the key has been revoked."
-                                + " Use a node of a home region, or a monitoring key"));
+                            "This node reaches no index node, or only a home that has lost its lease by reaching no other region,"
+                                + " so it cannot tell whether the key has been revoked."
+                                + " Use a node of a connected home region, or a monitoring key"));
                     return null;
                   });
           return result;
@@ -128,14 +142,20 @@ public final class MapVersionCollector {
                       answered ->
                           new Answers(
                               answered,
-                              answered.stream()
-                                  .filter(
-                                      node ->
-                                          responses
-                                              .getOrDefault(node.getId(), NO_RESPONSE)
-                                              .getHasMapLeaderContact())
-                                  .toList()));
+                              filterNodes(
+                                  answered, responses, HeartbeatResponse::getHasMapLeaderContact),
+                              filterNodes(
+                                  answered, responses, HeartbeatResponse::getLacksHomeLease)));
             });
+  }
+
+  private static List<Node> filterNodes(
+      List<Node> nodes,
+      Map<Integer, HeartbeatResponse> responses,
+      Predicate<HeartbeatResponse> condition) {
+    return nodes.stream()
+        .filter(node -> condition.test(responses.getOrDefault(node.getId(), NO_RESPONSE)))
+        .toList();
   }
 
   /** Asks {@code nodeIds} in order, and removes from {@code versions} each whose transfer fails. */
@@ -163,12 +183,13 @@ public final class MapVersionCollector {
         .thenCompose(_ -> fetchNewerCopies(nodeIds, versions));
   }
 
-  private CompletableFuture<ClusterSnapshot> fetchNewestCopy() {
+  private CompletableFuture<ClusterSnapshot> fetchNewestCopy(boolean requiresLease) {
     return installNewestCopy()
         .thenApply(
             answers -> {
               checkReady(
                   answers.nodes().stream()
+                      .filter(node -> !requiresLease || !answers.leaselessNodes().contains(node))
                       .anyMatch(node -> node.getRolesList().contains(Role.ROLE_INDEX)),
                   "No index node answered");
               return copy.getSnapshot();

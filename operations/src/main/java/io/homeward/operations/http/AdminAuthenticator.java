@@ -8,14 +8,15 @@ import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
 import io.homeward.common.Futures;
 import io.homeward.operations.api.AdminException;
+import io.homeward.operations.api.AdminMethod.Kind;
 import io.homeward.protocol.cluster.AccessKey;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /** Checks HTTP Basic credentials against the admin and monitoring keys in the map. */
 final class AdminAuthenticator {
@@ -26,12 +27,12 @@ final class AdminAuthenticator {
 
   private final Semaphore unknownKeyPermits = new Semaphore(MAX_UNKNOWN_KEY_LOOKUP_COUNT);
   private final ClusterView view;
-  private final Supplier<CompletableFuture<ClusterSnapshot>> confirmSnapshot;
+  private final Function<Kind, CompletableFuture<ClusterSnapshot>> confirmSnapshot;
   private final LongSupplier epochMillis;
 
   AdminAuthenticator(
       ClusterView view,
-      Supplier<CompletableFuture<ClusterSnapshot>> confirmSnapshot,
+      Function<Kind, CompletableFuture<ClusterSnapshot>> confirmSnapshot,
       LongSupplier epochMillis) {
     this.view = view;
     this.confirmSnapshot = confirmSnapshot;
@@ -39,21 +40,21 @@ final class AdminAuthenticator {
   }
 
   /**
-   * Returns the caller's key. An admin key is confirmed by an index node, or with {@code
-   * needsLatestMap} by the map's leader. A monitoring key is taken from this node's copy, so that a
-   * region stays observable in a partition.
+   * Returns the caller's key. An admin key is confirmed by an index node, or for a {@code CHANGE}
+   * by the map's leader. A monitoring key is taken from this node's copy, so that a region stays
+   * observable in a partition.
    */
-  AccessKey authenticate(AdminRequest request, boolean needsLatestMap) {
+  AccessKey authenticate(AdminRequest request, Kind kind) {
     String[] credentials = decodeCredentials(request);
     ClusterSnapshot snapshot = view.getSnapshot();
     if (snapshot.findAccessKey(credentials[0]).isEmpty()) {
       return lookUpUnknownKey(credentials);
     }
     AccessKey key = findKey(snapshot, credentials);
-    if (needsLatestMap) {
+    if (kind == Kind.CHANGE) {
       return findKey(waitForMap(view.refresh()), credentials);
     }
-    return key.getIsAdmin() ? findKey(waitForMap(confirmSnapshot.get()), credentials) : key;
+    return key.getIsAdmin() ? findKey(waitForMap(confirmSnapshot.apply(kind)), credentials) : key;
   }
 
   /** Returns whether {@code request} has a valid monitoring key. Never blocks. */

@@ -54,7 +54,14 @@ public final class AdminRouter {
       LongSupplier epochMillis,
       AdminForwarder forwarder) {
     this.forwarder = forwarder;
-    authenticator = new AdminAuthenticator(view, survey::confirmSnapshot, epochMillis);
+    authenticator =
+        new AdminAuthenticator(
+            view,
+            kind ->
+                kind == Kind.RECOVERY
+                    ? survey.confirmSnapshotForRecovery()
+                    : survey.confirmSnapshot(),
+            epochMillis);
   }
 
   /** Returns the key of the request whose method's handler runs on this thread, or throws. */
@@ -94,7 +101,7 @@ public final class AdminRouter {
     routes.put(
         path,
         request -> {
-          authenticator.authenticate(request, /* needsLatestMap= */ false);
+          authenticator.authenticate(request, Kind.QUERY);
           return page.get();
         });
   }
@@ -105,7 +112,7 @@ public final class AdminRouter {
         path,
         request -> {
           try {
-            authenticator.authenticate(request, /* needsLatestMap= */ false);
+            authenticator.authenticate(request, Kind.QUERY);
           } catch (AdminException e) {
             if (e.isKeyUnconfirmed()) {
               return refusal.get();
@@ -140,7 +147,7 @@ public final class AdminRouter {
     routes.put(
         method.path(),
         request -> {
-          AccessKey caller = authenticator.authenticate(request, method.kind() == Kind.CHANGE);
+          AccessKey caller = authenticator.authenticate(request, method.kind());
           if (!caller.getIsAdmin() && !monitoringPaths.contains(method.path())) {
             throw new AdminException(
                 AdminException.FORBIDDEN,

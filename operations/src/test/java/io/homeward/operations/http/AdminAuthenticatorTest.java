@@ -8,6 +8,7 @@ import com.google.common.reflect.Reflection;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.ClusterView;
+import io.homeward.operations.api.AdminMethod.Kind;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
@@ -28,7 +29,7 @@ class AdminAuthenticatorTest {
           Reflection.newProxy(
               ClusterView.class,
               (_, method, _) -> method.getName().equals("refresh") ? refresh : snapshot),
-          () -> refresh,
+          _ -> refresh,
           () -> 0);
 
   @AfterEach
@@ -63,7 +64,6 @@ class AdminAuthenticatorTest {
             new byte[0],
             /* lacksTls= */ false);
     return CompletableFuture.runAsync(
-        () -> authenticator.authenticate(request, /* needsLatestMap= */ true),
-        Thread::startVirtualThread);
+        () -> authenticator.authenticate(request, Kind.CHANGE), Thread::startVirtualThread);
   }
 }
