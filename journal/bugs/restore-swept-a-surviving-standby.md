@@ -12,3 +12,7 @@ the restored copy, and had destroyed the only copy of those writes without conse
 **Cost.** Such a standby needs a `resync` even if nothing was written since the backup.
 
 **Test.** `RestoredCopiesSimulationTest.freezesASurvivingStandbyThatFollowedALaterPrimary`, which fails without the fix.
+
+**The fix was incomplete,** as another independent test by a model saw by reading. The bucket's new minimum number came from the counters of the two kept homes, and a standby's counter does not follow
+the versions that it copies. After a forced failover, the surviving writes were therefore all `CONFLICT`, and their numbers could be used again. The minimum is now computed as in a forced failover.
+`recoversFromASurvivingStandbyWhosePrimaryHadHigherNumbers` fails without that.

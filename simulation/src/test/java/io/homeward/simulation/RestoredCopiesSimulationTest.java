@@ -231,6 +231,51 @@ class RestoredCopiesSimulationTest extends RestoreScenario {
   }
 
   @Test
+  void recoversFromASurvivingStandbyWhosePrimaryHadHigherNumbers() {
+    addStandby("fra");
+    takeBackup();
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    operator.forceFailover();
+    cluster.dropRules.clear();
+    cluster.timeline.runFor(Duration.ofSeconds(20));
+    await(
+        operator
+            .getProcess("fra")
+            .standbys()
+            .removeStandby(TestMaps.BUCKET_NAME, /* acceptsLoss= */ true));
+    addStandby("usw");
+    await(operator.putObject("fra", "later"));
+    operator.waitForCatchUp();
+
+    restoreBackup("sin", "fra");
+
+    assertThat(await(operator.readLostWrites(operator.getProcess("sin"), /* recovers= */ true)))
+        .containsExactly("later RECOVERED");
+  }
+
+  @Test
+  void recoversNoKeyThatWasDeletedBeforeABackupWithAFrozenCopy() {
+    addStandby("fra");
+    cluster.dropRules.add(cluster.createIsolation("sin"));
+    operator.forceFailover();
+    cluster.dropRules.clear();
+    cluster.timeline.runFor(Duration.ofMinutes(1));
+    await(operator.connect("fra").deleteObject(KEYS.getFirst()));
+    assertThat(await(operator.readLostWrites(operator.getProcess("fra"), /* recovers= */ false)))
+        .isEmpty();
+    takeBackup();
+    await(operator.getProcess("fra").standbys().resyncStandby(TestMaps.BUCKET_NAME, true));
+    operator.waitForCatchUp();
+    failOver("sin");
+
+    restoreBackup("sin", "fra");
+
+    assertThat(await(operator.readLostWrites(operator.getProcess("fra"), /* recovers= */ true)))
+        .containsExactly(KEYS.getFirst() + " UNKNOWN");
+    assertThat(listNumbers()).hasSize(KEYS.size() - 1);
+  }
+
+  @Test
   void keepsTheReplacedBytesThatAFrozenCopyHeldAtTheBackup() {
     addStandby("fra");
     Predicate<SimulatedNetwork.Message> isCopy =

@@ -126,7 +126,10 @@ record CopyRoles(
     if (changesHome || isFrozen) {
       long nextNumber =
           Math.max(primary.getNextNumber(), standby == null ? 0 : standby.getNextNumber());
-      settings.setMinimumNumber(Math.max(settings.getMinimumNumber(), nextNumber));
+      // A surviving copy may have numbers of the map's primary, which neither counter has reached.
+      settings.setMinimumNumber(
+          StandbyFailover.computeMinimumNumber(map, bucket, nextNumber)
+              .orElse(Math.max(settings.getMinimumNumber(), nextNumber)));
       HomeNumbers.recordNumber(map, primary.region(), settings.getMinimumNumber());
     }
     if (standby == null) {

@@ -326,18 +326,19 @@ public final class StandbyFailover {
                     : "has no lease on its primary, which needs index nodes in three regions",
                 bucket.getHomeRegion()));
     require(
-        computeMinimumNumber(view.getSnapshot().getMap(), bucket, progress).isPresent(),
+        computeMinimumNumber(view.getSnapshot().getMap(), bucket, progress.highestNumber())
+            .isPresent(),
         Reason.LIMIT_EXCEEDED,
         "Forced failovers have used up the version numbers of region=%s"
             .formatted(bucket.getHomeRegion()));
   }
 
   /** Returns a number above all that the primary can have used, unless none is left. */
-  private static OptionalLong computeMinimumNumber(
-      ClusterMapOrBuilder map, BucketOrBuilder bucket, StandbyProgress progress) {
+  static OptionalLong computeMinimumNumber(
+      ClusterMapOrBuilder map, BucketOrBuilder bucket, long highestNumber) {
     long reachedNumber =
         Longs.max(
-            progress.highestNumber(),
+            highestNumber,
             bucket.getSettings().getMinimumNumber(),
             HomeNumbers.getReachedNumber(map, bucket.getHomeRegion()));
     return reachedNumber <= MAX_MINIMUM_NUMBER - LOST_NUMBER_COUNT
@@ -390,7 +391,7 @@ public final class StandbyFailover {
 
   private void abandonPrimary(
       ClusterMap.Builder map, Bucket.Builder bucket, StandbyProgress progress) {
-    OptionalLong nextNumber = computeMinimumNumber(map, bucket, progress);
+    OptionalLong nextNumber = computeMinimumNumber(map, bucket, progress.highestNumber());
     if (!canReplacePrimary(bucket, progress) || nextNumber.isEmpty()) {
       reopenPrimary(bucket);
       return;
