@@ -214,6 +214,26 @@ class HomeLeaseTest {
   }
 
   @Test
+  @KnownBug(failureMessage = "nodes that serve a removed home")
+  void stopsARemovedHomeThatWasCutOffDuringTheRise() {
+    cluster = startCluster(FeatureVersion.V4, node -> node.getId() != 15, "fra");
+    cluster.startNode(cluster.getSnapshot(1).getNode(15));
+    for (int step = 0;
+        step < 300_000
+            && IntStream.rangeClosed(1, 5)
+                .allMatch(id -> cluster.getSnapshot(id).featureVersion() < FeatureVersion.V5);
+        step++) {
+      cluster.scheduler.runFor(Duration.ofNanos(100_000));
+    }
+    cluster.isolateRegion("fra");
+
+    removeHome("fra");
+
+    assertThat(cluster.getSnapshot(1).featureVersion()).isEqualTo(FeatureVersion.V5);
+    assertThat(listServingNodeIds("fra")).as("nodes that serve a removed home").isEmpty();
+  }
+
+  @Test
   void aHomeServesThroughoutTheRiseToFeatureVersion5() {
     cluster = startCluster(FeatureVersion.V4, node -> node.getId() != 15, "fra");
     cluster.startNode(cluster.getSnapshot(1).getNode(15));

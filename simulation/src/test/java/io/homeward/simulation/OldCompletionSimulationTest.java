@@ -65,7 +65,14 @@ class OldCompletionSimulationTest {
   private void assertRepetitionSucceeds() {
     ObjectInfo repeated =
         cluster.await(
-            completeUpload(completion).exceptionally(_ -> ObjectInfo.getDefaultInstance()));
+            completeUpload(completion)
+                .exceptionally(
+                    failure -> {
+                      assertThat(CheckedClient.hasReason(failure, Reason.NO_SUCH_UPLOAD))
+                          .as("failure=%s is NoSuchUpload", failure)
+                          .isTrue();
+                      return ObjectInfo.getDefaultInstance();
+                    }));
     assertThat(repeated.getVersion()).as("version of the repeated completion").isEqualTo(version);
   }
 

@@ -139,7 +139,7 @@ public final class ShardCommands {
     @Option(
         names = "--without-import",
         description =
-            "Resume although most voters are removed or all are empty, and no backup has their logs.")
+            "Resume although most voters are removed, or all of a named SHARD are empty, and no backup has their logs.")
     private boolean isWithoutImport;
 
     @Override

@@ -126,10 +126,13 @@ record CopyRoles(
     if (changesHome || isFrozen) {
       long nextNumber =
           Math.max(primary.getNextNumber(), standby == null ? 0 : standby.getNextNumber());
-      // A surviving copy may have numbers of the map's primary, which neither counter has reached.
-      settings.setMinimumNumber(
-          StandbyFailover.computeMinimumNumber(map, bucket, nextNumber)
-              .orElse(Math.max(settings.getMinimumNumber(), nextNumber)));
+      if (changesHome) {
+        // A surviving copy may have numbers of the map's primary, which neither counter has
+        // reached.
+        nextNumber =
+            StandbyFailover.computeMinimumNumber(map, bucket, nextNumber).orElse(nextNumber);
+      }
+      settings.setMinimumNumber(Math.max(settings.getMinimumNumber(), nextNumber));
       HomeNumbers.recordNumber(map, primary.region(), settings.getMinimumNumber());
     }
     if (standby == null) {

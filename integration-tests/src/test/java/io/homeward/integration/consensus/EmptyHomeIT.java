@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.homeward.integration.harness.TestCluster;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -35,9 +37,29 @@ class EmptyHomeIT {
     assertThat(
             CLUSTER.run("shard", "force-resume", "--accept-data-loss", "--timeout=3min").errors())
         .contains("No voter of shard=", "shard import", "--without-import");
-    CLUSTER
-        .run("shard", "force-resume", "--accept-data-loss", "--without-import", "--timeout=3min")
-        .assertSuccess();
+    for (int shardIndex = 0; shardIndex < 2; shardIndex++) {
+      Matcher refusal =
+          Pattern.compile("No voter of shard=(\\d+)")
+              .matcher(
+                  CLUSTER
+                      .run(
+                          "shard",
+                          "force-resume",
+                          "--accept-data-loss",
+                          "--without-import",
+                          "--timeout=3min")
+                      .errors());
+      assertThat(refusal.find()).as("refusal of an unnamed shard").isTrue();
+      CLUSTER
+          .run(
+              "shard",
+              "force-resume",
+              refusal.group(1),
+              "--accept-data-loss",
+              "--without-import",
+              "--timeout=3min")
+          .assertSuccess();
+    }
 
     putObject("later");
     assertThat(readObject("later")).isEqualTo("later");

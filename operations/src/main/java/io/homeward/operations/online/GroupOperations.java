@@ -182,7 +182,8 @@ public final class GroupOperations {
     List<Integer> idsWithLog =
         resumableIds.stream().filter(id -> !reports.seemsWithoutLog(id)).toList();
     if (idsWithLog.isEmpty()) {
-      resumeWithoutLogs(reports, resumableIds, isWithoutImport);
+      // Consent for one home must not empty another, whose disks may only be unmounted.
+      resumeWithoutLogs(reports, resumableIds, isWithoutImport && groupIds.size() == 1);
     } else {
       Futures.collectAll(
               idsWithLog.stream()
@@ -198,14 +199,13 @@ public final class GroupOperations {
    * their logs are gone. Otherwise their disks may only be unmounted, or their replicas not
    * imported.
    */
-  private void resumeWithoutLogs(
-      NodeReports reports, List<Integer> shardIds, boolean isWithoutImport) {
+  private void resumeWithoutLogs(NodeReports reports, List<Integer> shardIds, boolean areLogsGone) {
     ClusterSnapshot snapshot = context.cluster().getView().refresh().join();
     for (int shardId : shardIds) {
       String region = snapshot.findShard(shardId).orElseThrow().getHomeRegion();
       boolean mayStartEmpty =
           snapshot.featureVersion() >= FeatureVersion.V5
-              && (isWithoutImport || !Standbys.hasCopies(snapshot, region));
+              && (areLogsGone || !Standbys.hasCopies(snapshot, region));
       try {
         sendForceResume(reports, shardId, mayStartEmpty).join();
       } catch (CompletionException e) {
@@ -213,7 +213,7 @@ public final class GroupOperations {
           throw e;
         }
         throw new IllegalArgumentException(
-            "No voter of shard=%d has a log. Mount their disks, or run `homeward shard import` with the backups of removed voters. If region=%s has no backup, add --without-import to start its shards empty, which needs feature version 5"
+            "No voter of shard=%d has a log. Mount their disks, or run `homeward shard import` with the backups of removed voters. If region=%s has no backup, name the shard and add --without-import to start it empty, which needs feature version 5"
                 .formatted(shardId, region),
             e);
       }
