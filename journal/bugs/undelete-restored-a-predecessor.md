@@ -22,6 +22,6 @@ If that date is not later than `--as-of`, the successor is gone. The key stays a
   replacements needs more than one date.
 
 **Limit.** Deleting the newest version by its id makes its predecessor current, which clears the field.
-The command then treats the deleted version as never written.
+The command then treated the deleted version as never written, until [a later fix](undelete-ignored-destroyed-successors.md).
 
 **Test.** `VersioningIT.undeleteRestoresNoPredecessorOfADestroyedVersion`.

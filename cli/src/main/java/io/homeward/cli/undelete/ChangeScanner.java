@@ -1,6 +1,7 @@
 package io.homeward.cli.undelete;
 
 import io.homeward.cli.gateway.GatewayClient;
+import io.homeward.cli.undelete.ListedVersion.NoncurrentPeriod;
 import io.homeward.s3.wire.Extensions;
 import io.homeward.s3.wire.UriEncoding;
 import io.homeward.s3.wire.XmlElement;
@@ -70,17 +71,19 @@ final class ChangeScanner {
       newest = version;
       markerIds.clear();
       needsCopy = false;
-      isKeyFinished = !version.modifiedTime().isAfter(asOf);
+      isKeyFinished =
+          !version.modifiedTime().isAfter(asOf) && version.findNoncurrentPeriod(asOf).isEmpty();
     }
     if (isKeyFinished) {
       return;
     }
-    if (version.wasSupersededBy(asOf)) {
+    NoncurrentPeriod period = version.findNoncurrentPeriod(asOf).orElse(null);
+    if (version.wasSupersededBy(asOf) || (period != null && !period.hasOnlyMarkers())) {
       // Its successor is from asOf or earlier, and was not listed.
       consumer.accept(new KeyChange(newest, null, /* isTargetDestroyed= */ true, List.of()));
       isKeyFinished = true;
     } else if (!version.modifiedTime().isAfter(asOf)) {
-      finishKey(version.isDeleteMarker() ? null : version);
+      finishKey(version.isDeleteMarker() || period != null ? null : version);
     } else if (version.isDeleteMarker()
         && !version.versionId().equals("null")
         && markerIds.size() < MAX_MARKER_COUNT) {

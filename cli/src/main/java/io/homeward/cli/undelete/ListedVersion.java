@@ -4,6 +4,8 @@ import io.homeward.s3.wire.Extensions;
 import io.homeward.s3.wire.UriEncoding;
 import io.homeward.s3.wire.XmlElement;
 import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * A version or delete marker.
@@ -18,10 +20,21 @@ record ListedVersion(
     String sequence,
     Instant modifiedTime,
     Instant supersededTime,
+    List<NoncurrentPeriod> noncurrentPeriods,
     boolean isDeleteMarker,
     String etag,
     String checksumAlgorithm,
     String checksumType) {
+
+  /** A time in which the key's newest version or marker was one that is now destroyed. */
+  record NoncurrentPeriod(Instant startTime, Instant endTime, boolean hasOnlyMarkers) {
+    private static NoncurrentPeriod parseElement(XmlElement element) {
+      return new NoncurrentPeriod(
+          parseMillis(element, Extensions.START_MILLIS_ELEMENT),
+          parseMillis(element, Extensions.END_MILLIS_ELEMENT),
+          element.getChildText(Extensions.HAS_ONLY_MARKERS_ELEMENT).equals("true"));
+    }
+  }
 
   /** Parses an entry of a URL-encoded listing with {@link Extensions#EXACT_VERSIONS}. */
   static ListedVersion parseElement(XmlElement element) {
@@ -31,6 +44,9 @@ record ListedVersion(
         element.getChildText(Extensions.SEQUENCE_ELEMENT),
         parseMillis(element, Extensions.MODIFIED_MILLIS_ELEMENT),
         parseMillis(element, Extensions.SUPERSEDED_MILLIS_ELEMENT),
+        element.getChildren(Extensions.NONCURRENT_PERIOD_ELEMENT).stream()
+            .map(NoncurrentPeriod::parseElement)
+            .toList(),
         element.name().equals("DeleteMarker"),
         element.getChildText("ETag"),
         element.getChildText("ChecksumAlgorithm"),
@@ -43,6 +59,12 @@ record ListedVersion(
 
   boolean wasSupersededBy(Instant time) {
     return supersededTime.isAfter(Instant.EPOCH) && !supersededTime.isAfter(time);
+  }
+
+  Optional<NoncurrentPeriod> findNoncurrentPeriod(Instant time) {
+    return noncurrentPeriods.stream()
+        .filter(period -> !period.startTime().isAfter(time) && period.endTime().isAfter(time))
+        .findFirst();
   }
 
   /** Returns 0 unless a multipart upload created the version. */

@@ -8,6 +8,7 @@ import static software.amazon.awssdk.services.s3.model.BucketVersioningStatus.EN
 import static software.amazon.awssdk.services.s3.model.BucketVersioningStatus.SUSPENDED;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import io.homeward.bench.BenchTarget;
 import io.homeward.bench.workload.CheckedWorkload;
 import io.homeward.bench.workload.WorkloadOptions;
@@ -418,6 +419,48 @@ class VersioningIT {
         .containsExactly("new", "new", "new", "old");
     assertThat(result.errors()).contains("1 restored, 3 kept because their version");
     assertThat(result.exitCode()).isOne();
+  }
+
+  @Test
+  void undeleteRestoresNoVersionThatWasNoncurrentAtThatTime() {
+    VersionedBucket bucket = createVersionedBucket("periods").withClient(CLUSTER.getClient("sin"));
+    List<String> keys = List.of("overwritten", "untouched");
+    keys.forEach(key -> bucket.putText(key, "old"));
+    String earlyTime = markTime();
+    Map<String, String> ids = Maps.toMap(keys, key -> bucket.putText(key, "destroyed"));
+    String asOf = markTime();
+    ids.forEach(bucket::deleteVersion);
+    bucket.putText("overwritten", "new");
+
+    CommandResult result = CLUSTER.run("undelete", "periods", "--as-of", asOf);
+
+    assertThat(bucket.getText("overwritten", null)).isEqualTo("new");
+    assertThat(result.errors()).contains("2 kept because their version");
+    assertThat(result.exitCode()).isOne();
+    CLUSTER.run("undelete", "periods", "--as-of", earlyTime).assertSuccess();
+    assertThat(bucket.getText("overwritten", null)).isEqualTo("old");
+  }
+
+  @Test
+  void undeleteCountsNoMarkerThatItRemovedAsADestroyedVersion() {
+    VersionedBucket bucket = createVersionedBucket("again").withClient(CLUSTER.getClient("sin"));
+    bucket.putText("key", "old");
+    String presentTime = markTime();
+    bucket.deleteVersion("key", null);
+    bucket.deleteVersion("key", null);
+    String deletedTime = markTime();
+    CLUSTER.run("undelete", "again", "--as-of", presentTime).assertSuccess();
+    String restoredTime = markTime();
+
+    for (String asOf : List.of(presentTime, restoredTime)) {
+      bucket.deleteVersion("key", null);
+      CLUSTER.run("undelete", "again", "--as-of", asOf).assertSuccess();
+      assertThat(bucket.getText("key", null)).isEqualTo("old");
+    }
+    bucket.putText("key", "new");
+    CLUSTER.run("undelete", "again", "--as-of", deletedTime).assertSuccess();
+
+    assertThat(bucket.getText("key", null)).isEqualTo("new");
   }
 
   @Test

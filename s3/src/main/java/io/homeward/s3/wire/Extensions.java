@@ -4,7 +4,7 @@ package io.homeward.s3.wire;
  * What {@code homeward undelete} needs beyond S3's API. Every signature covers names with "x-amz-".
  */
 public final class Extensions {
-  /** A parameter of ListObjectVersions that adds the four elements below. */
+  /** A parameter of ListObjectVersions that adds the elements below. */
   public static final String EXACT_VERSIONS = "x-amz-homeward-exact-versions";
 
   /** The time of the bucket's home, once per page. Below feature version 5 it is the gateway's. */
@@ -15,6 +15,13 @@ public final class Extensions {
 
   /** When a version became noncurrent, or 0. The next in the listing may have a later date. */
   public static final String SUPERSEDED_MILLIS_ELEMENT = "SupersededMillis";
+
+  /** An earlier time in which the version was noncurrent, with the three children below. */
+  public static final String NONCURRENT_PERIOD_ELEMENT = "NoncurrentPeriod";
+
+  public static final String START_MILLIS_ELEMENT = "StartMillis";
+  public static final String END_MILLIS_ELEMENT = "EndMillis";
+  public static final String HAS_ONLY_MARKERS_ELEMENT = "HasOnlyMarkers";
 
   /** Identifies a version within its key, even if its id is "null". */
   public static final String SEQUENCE_ELEMENT = "Sequence";

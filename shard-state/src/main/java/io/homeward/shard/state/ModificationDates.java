@@ -2,11 +2,13 @@ package io.homeward.shard.state;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.consensus.store.KeyValueBatch;
 import io.homeward.consensus.store.KeyValueReader;
 import io.homeward.protocol.index.DeletedDatesRow;
 import io.homeward.protocol.index.DeletedDatesRow.Deletion;
 import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.object.NoncurrentPeriod;
 import io.homeward.protocol.object.ObjectInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,6 +25,7 @@ final class ModificationDates {
   private static final byte[] LATEST_DATE_KEY = RowKeys.createKey(RowKeys.DELETED_DATE);
   private static final int HASH_MASK = 0xFFFF;
   private static final int MAX_DELETIONS_PER_ROW = 8;
+  private static final int MAX_NONCURRENT_PERIOD_COUNT = 16;
 
   /** Far exceeds the difference between two leaders' clocks. */
   private static final long MAX_DELETION_AGE_MILLIS = 60_000;
@@ -71,6 +74,52 @@ final class ModificationDates {
         .clearSupersededMillis()
         .setRestoredMillis(Math.max(time.nowMillis(), getLatestMillis(successor.getInfo())));
     return marked.build();
+  }
+
+  /** Like {@link #markRestored}, and records what was current in place of {@code row}. */
+  static ObjectRow markSuccessorDestroyed(ObjectRow row, ObjectRow successor, WriteTime time) {
+    ObjectRow restored = markRestored(row, successor, time);
+    if (time.featureVersion() < FeatureVersion.V5) {
+      return restored;
+    }
+    ObjectInfo destroyed = successor.getInfo();
+    long destroyedMillis = destroyed.getLastModifiedMillis();
+    List<NoncurrentPeriod> periods = new ArrayList<>(row.getInfo().getNoncurrentPeriodsList());
+    // Versions between the two were destroyed while noncurrent, and have left no other trace.
+    addPeriod(
+        periods, row.getInfo().getSupersededMillis(), destroyedMillis, /* hasOnlyMarkers= */ false);
+    addPeriod(
+        periods,
+        destroyedMillis,
+        restored.getInfo().getRestoredMillis(),
+        destroyed.getIsDeleteMarker()
+            && destroyed.getNoncurrentPeriodsList().stream()
+                .allMatch(NoncurrentPeriod::getHasOnlyMarkers));
+    ObjectRow.Builder marked = restored.toBuilder();
+    marked.getInfoBuilder().clearNoncurrentPeriods().addAllNoncurrentPeriods(periods);
+    return marked.build();
+  }
+
+  /** Above the limit, the two oldest periods and the time between them become one. */
+  private static void addPeriod(
+      List<NoncurrentPeriod> periods, long startMillis, long endMillis, boolean hasOnlyMarkers) {
+    if (startMillis < endMillis) {
+      periods.add(
+          NoncurrentPeriod.newBuilder()
+              .setStartMillis(startMillis)
+              .setEndMillis(endMillis)
+              .setHasOnlyMarkers(hasOnlyMarkers)
+              .build());
+    }
+    if (periods.size() > MAX_NONCURRENT_PERIOD_COUNT) {
+      long oldestMillis = periods.removeFirst().getStartMillis();
+      periods.set(
+          0,
+          periods.getFirst().toBuilder()
+              .setStartMillis(oldestMillis)
+              .clearHasOnlyMarkers()
+              .build());
+    }
   }
 
   /** Returns a time that is not before any date of the key whose newest version is {@code info}. */

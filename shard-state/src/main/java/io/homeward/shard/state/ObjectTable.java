@@ -263,7 +263,9 @@ final class ObjectTable {
     }
     ObjectRow predecessor = isVersioned(batch, key.getBucketId()) ? key.findPredecessor(row) : null;
     ObjectRow restored =
-        predecessor == null ? null : ModificationDates.markRestored(predecessor, row, time);
+        predecessor == null
+            ? null
+            : ModificationDates.markSuccessorDestroyed(predecessor, row, time);
     changes.applyObjectChange(
         batch, time, key, new KeyState(row, predecessor), new KeyState(restored, null));
   }

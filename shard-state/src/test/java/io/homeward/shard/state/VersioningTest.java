@@ -20,6 +20,7 @@ import io.homeward.protocol.index.PutObject;
 import io.homeward.protocol.index.PutTags;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.ScanRequest;
+import io.homeward.protocol.object.NoncurrentPeriod;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.SourceVersion;
 import io.homeward.protocol.object.Tag;
@@ -168,6 +169,32 @@ class VersioningTest {
     assertThat(getCurrent().getIsDateAmbiguous()).isTrue();
     assertThat(getCurrent().getRestoredMillis()).isEqualTo(lastMillis);
     assertThat(shard.putObject("key", 1).getModifiedMillis()).isEqualTo(lastMillis);
+  }
+
+  @Test
+  void boundedNoncurrentPeriodsCoverEveryDestroyedSuccessor() {
+    shard.setVersioning(VERSIONING_STATE_ENABLED);
+    shard.putObject("key", 1);
+    List<Long> noncurrentMillis = new ArrayList<>();
+
+    for (int round = 0; round < 40; round++) {
+      shard.nowMillis += 1000;
+      noncurrentMillis.add(shard.nowMillis);
+      long version = shard.putObject("key", 1).getVersion();
+      shard.nowMillis += 1000;
+      var write = shard.createWrite(BUCKET_ID).setFeatureVersion(FeatureVersion.V5);
+      write.getDeleteObjectsBuilder().addObjects(createVersionDelete("key", version));
+      shard.applyWrite(write);
+    }
+
+    List<NoncurrentPeriod> periods = getCurrent().getNoncurrentPeriodsList();
+    assertThat(periods).hasSize(16).noneMatch(NoncurrentPeriod::getHasOnlyMarkers);
+    assertThat(noncurrentMillis)
+        .allMatch(
+            millis ->
+                periods.stream()
+                    .anyMatch(
+                        each -> each.getStartMillis() <= millis && millis < each.getEndMillis()));
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.object.ListPage;
 import io.homeward.protocol.object.ListQuery;
 import io.homeward.protocol.object.ListedObject;
+import io.homeward.protocol.object.NoncurrentPeriod;
 import io.homeward.protocol.object.ObjectInfo;
 import io.homeward.protocol.object.UploadInfo;
 import io.homeward.s3.operation.RequestContext;
@@ -253,6 +254,14 @@ public final class Listing {
           .add(Extensions.SEQUENCE_ELEMENT, info.getVersion())
           .add(Extensions.MODIFIED_MILLIS_ELEMENT, info.getLastModifiedMillis())
           .add(Extensions.SUPERSEDED_MILLIS_ELEMENT, info.getSupersededMillis());
+      for (NoncurrentPeriod period : info.getNoncurrentPeriodsList()) {
+        document
+            .open(Extensions.NONCURRENT_PERIOD_ELEMENT)
+            .add(Extensions.START_MILLIS_ELEMENT, period.getStartMillis())
+            .add(Extensions.END_MILLIS_ELEMENT, period.getEndMillis())
+            .add(Extensions.HAS_ONLY_MARKERS_ELEMENT, period.getHasOnlyMarkers())
+            .close();
+      }
     }
     document.addAccount("Owner").close();
   }
