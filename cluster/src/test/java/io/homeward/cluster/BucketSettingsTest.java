@@ -13,6 +13,7 @@ import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.VersioningState;
+import io.homeward.protocol.object.Tag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,22 @@ class BucketSettingsTest {
     cluster.scheduler.await(setVersioning(cluster, 1, VERSIONING_STATE_ENABLED));
     cluster.scheduler.await(setDocument(cluster, "bucket-0", 100));
     cluster.scheduler.await(setDocument(cluster, BUCKET_NAME, 1000));
+  }
+
+  @Test
+  void createsABucketWithItsTagsOrNotAtAll() {
+    SimulatedCluster cluster = createCluster(1);
+    var buckets = cluster.getBuckets(1);
+    List<Tag> excessiveTags = List.of(Tag.newBuilder().setKey("k".repeat(129 << 10)).build());
+    List<Tag> tags = List.of(Tag.newBuilder().setKey("team").build());
+
+    assertThat(cluster.awaitFailure(buckets.createBucket("tagged", "", excessiveTags)))
+        .isEqualTo(Reason.LIMIT_EXCEEDED);
+    cluster.scheduler.await(buckets.createBucket("tagged", "", tags));
+
+    assertThat(
+            cluster.scheduler.await(buckets.confirmDocuments("tagged")).getSettings().getTagsList())
+        .isEqualTo(tags);
   }
 
   private static CompletableFuture<Void> setDocument(

@@ -244,12 +244,12 @@ public final class Gateway implements ObjectStore {
 
   @Override
   public CompletableFuture<Bucket> createBucket(
-      String name, String homeRegion, BucketChangeCaller caller) {
+      String name, String homeRegion, List<Tag> tags, BucketChangeCaller caller) {
     return changeBucket(
         caller,
         client ->
             client
-                .createBucket(name, homeRegion)
+                .createBucket(name, homeRegion, tags)
                 .exceptionallyCompose(
                     failure ->
                         CompletableFuture.failedFuture(

@@ -78,7 +78,8 @@ public interface ObjectStore {
    * Creates a bucket. An empty {@code homeRegion} selects the cluster's default. No change of a
    * bucket is proposed after the client of {@code deadline} has disconnected.
    */
-  CompletableFuture<Bucket> createBucket(String name, String homeRegion, BucketChangeCaller caller);
+  CompletableFuture<Bucket> createBucket(
+      String name, String homeRegion, List<Tag> tags, BucketChangeCaller caller);
 
   CompletableFuture<Void> deleteBucket(Bucket bucket, BucketChangeCaller caller);
 

@@ -145,9 +145,15 @@ final class InMemoryObjectStore implements ObjectStore {
 
   @Override
   public CompletableFuture<Bucket> createBucket(
-      String name, String homeRegion, BucketChangeCaller caller) {
+      String name, String homeRegion, List<Tag> tags, BucketChangeCaller caller) {
     caller.deadline().checkClientConnected();
-    return createBucket(name, homeRegion);
+    return createBucket(name, homeRegion)
+        .thenCompose(
+            bucket ->
+                tags.isEmpty()
+                    ? completedFuture(bucket)
+                    : changeBucketSettings(bucket, settings -> settings.addAllTags(tags), caller)
+                        .thenApply(_ -> bucket));
   }
 
   CompletableFuture<Bucket> createBucket(String name, String homeRegion) {

@@ -122,7 +122,9 @@ class ManyStandbysSimulationTest {
     SimulatedNode.NodeProcess process =
         cluster.listNodes(SimulatedCluster.HOME_REGION).getFirst().findProcess();
     cluster.await(
-        process.gateway().createBucket(bucketName, "", CheckedClient.createCaller(process)));
+        process
+            .gateway()
+            .createBucket(bucketName, "", List.of(), CheckedClient.createCaller(process)));
     CheckedClient client = cluster.await(CheckedClient.connect(cluster, process, bucketName));
     cluster.await(
         Futures.collectAll(

@@ -57,7 +57,7 @@ final class VersionWorkload {
     SimulatedNode.NodeProcess process = cluster.listProcesses().getFirst();
     return process
         .gateway()
-        .createBucket(BUCKET_NAME, "", CheckedClient.createCaller(process))
+        .createBucket(BUCKET_NAME, "", List.of(), CheckedClient.createCaller(process))
         .thenAccept(bucket -> histories.bucketId = bucket.getId());
   }
 

@@ -169,6 +169,7 @@ final class Workload {
                       .createBucket(
                           scratchBucketName,
                           bucket.getHomeRegion(),
+                          List.of(),
                           CheckedClient.createCaller(process)));
       case 1 -> send(scratchBucketName, client -> client.deleteObject("key"));
       case 2 -> putIntoScratchBucket();

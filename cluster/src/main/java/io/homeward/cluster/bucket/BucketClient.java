@@ -4,7 +4,9 @@ import io.homeward.cluster.ClusterException;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.ClusterMapOrBuilder;
+import io.homeward.protocol.object.Tag;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,7 +36,11 @@ public interface BucketClient {
    * map version of all shards, so that a request whose host names the new bucket is not served with
    * an older map. A shard that does not answer delays the creation, but does not fail it.
    */
-  CompletableFuture<Bucket> createBucket(String name, String homeRegion);
+  CompletableFuture<Bucket> createBucket(String name, String homeRegion, List<Tag> tags);
+
+  default CompletableFuture<Bucket> createBucket(String name, String homeRegion) {
+    return createBucket(name, homeRegion, List.of());
+  }
 
   /** Deletes an empty bucket, or fails with {@code BUCKET_NOT_EMPTY}. */
   CompletableFuture<Void> deleteBucket(String name);

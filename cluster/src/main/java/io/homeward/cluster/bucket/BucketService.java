@@ -22,6 +22,7 @@ import io.homeward.protocol.cluster.DeletedBucket;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.protocol.cluster.RegionState;
 import io.homeward.protocol.cluster.Shard;
+import io.homeward.protocol.object.Tag;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -82,25 +83,30 @@ public final class BucketService implements BucketClient {
   }
 
   @Override
-  public CompletableFuture<Bucket> createBucket(String name, String homeRegion) {
-    return addBucket(name, homeRegion, /* awaitedBucketId= */ 0);
+  public CompletableFuture<Bucket> createBucket(String name, String homeRegion, List<Tag> tags) {
+    return addBucket(name, homeRegion, tags, /* awaitedBucketId= */ 0);
   }
 
   /** Waits once for each deleted bucket of this name, other than {@code awaitedBucketId}. */
   private CompletableFuture<Bucket> addBucket(
-      String name, String homeRegion, long awaitedBucketId) {
+      String name, String homeRegion, List<Tag> tags, long awaitedBucketId) {
     return updater
-        .updateMap(map -> tryAddBucket(map, name, homeRegion, awaitedBucketId))
+        .updateMap(map -> tryAddBucket(map, name, homeRegion, tags, awaitedBucketId))
         .thenCompose(
             creation ->
                 creation.bucket() != null
                     ? completedFuture(creation.bucket())
                     : Futures.sleep(scheduler, RECREATION_DELAY)
-                        .thenCompose(_ -> addBucket(name, homeRegion, creation.deletedBucketId())));
+                        .thenCompose(
+                            _ -> addBucket(name, homeRegion, tags, creation.deletedBucketId())));
   }
 
   private Creation tryAddBucket(
-      ClusterMap.Builder map, String name, String homeRegion, long awaitedBucketId) {
+      ClusterMap.Builder map,
+      String name,
+      String homeRegion,
+      List<Tag> tags,
+      long awaitedBucketId) {
     var snapshot = new ClusterSnapshot(map.build());
     String home = homeRegion.isEmpty() ? map.getDefaultHomeRegion() : homeRegion;
     require(
@@ -138,7 +144,10 @@ public final class BucketService implements BucketClient {
             .setPredecessorDateMillis(streamDeletedDates(map, predecessors).max().orElse(0))
             .build();
     map.addBuckets(bucket);
-    return new Creation(bucket, deletedBucketId);
+    if (!tags.isEmpty()) {
+      applySettingsChange(map, name, settings -> settings.addAllTags(tags));
+    }
+    return new Creation(map.getBuckets(getBucketIndex(map, name)), deletedBucketId);
   }
 
   @Override
@@ -208,17 +217,7 @@ public final class BucketService implements BucketClient {
     return updater
         .updateMap(
             map -> {
-              changeBucket(
-                  map,
-                  name,
-                  bucket -> {
-                    BucketSettings original = bucket.getSettings();
-                    change.accept(bucket.getSettingsBuilder());
-                    NotificationTargets.followRules(map, bucket);
-                    SettingsLimits.checkGrowth(map, original, bucket.getSettings());
-                    bucket.getSettingsBuilder().setGeneration(map.getVersion());
-                    return bucket;
-                  });
+              applySettingsChange(map, name, change);
               return withdrawDocuments(map, name);
             })
         .thenCompose(
@@ -226,6 +225,21 @@ public final class BucketService implements BucketClient {
                 confirmChange(shards, "configuration", name)
                     .thenCompose(
                         _ -> confirmSavedSettings(shards.getFirst().getHomeRegion(), name)));
+  }
+
+  private static void applySettingsChange(
+      ClusterMap.Builder map, String name, Consumer<BucketSettings.Builder> change) {
+    changeBucket(
+        map,
+        name,
+        bucket -> {
+          BucketSettings original = bucket.getSettings();
+          change.accept(bucket.getSettingsBuilder());
+          NotificationTargets.followRules(map, bucket);
+          SettingsLimits.checkGrowth(map, original, bucket.getSettings());
+          bucket.getSettingsBuilder().setGeneration(map.getVersion());
+          return bucket;
+        });
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.homeward.s3.operation.bucket;
 
-import io.homeward.objectapi.ObjectStore;
 import io.homeward.protocol.cluster.Action;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.object.Tag;
@@ -150,18 +149,11 @@ public final class BucketOperations {
 
   private static CompletableFuture<Void> addBucket(
       RequestContext context, String name, Configuration configuration) {
-    ObjectStore store = context.store();
-    List<Tag> tags = configuration.tags();
-    return store
-        .createBucket(name, configuration.homeRegion(), context.getBucketChangeCaller())
-        .thenCompose(
-            bucket ->
-                tags.isEmpty()
-                    ? CompletableFuture.completedFuture(null)
-                    : store.changeBucketSettings(
-                        bucket,
-                        settings -> settings.clearTags().addAllTags(tags),
-                        context.getBucketChangeCaller()));
+    return context
+        .store()
+        .createBucket(
+            name, configuration.homeRegion(), configuration.tags(), context.getBucketChangeCaller())
+        .thenAccept(_ -> {});
   }
 
   private static Configuration parseConfiguration(String document) {
