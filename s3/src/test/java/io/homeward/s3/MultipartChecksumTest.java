@@ -2,7 +2,10 @@ package io.homeward.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.homeward.objectapi.Digests;
 import io.homeward.protocol.object.ChecksumType;
+import java.util.Arrays;
+import java.util.Base64;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +41,49 @@ class MultipartChecksumTest {
         .setHeader("x-amz-checksum-crc32c", CRC32)
         .send()
         .assertError(400, "BadDigest");
+  }
+
+  @Test
+  void revealsChecksumsUnderACustomerKeyOnlyToItsHolder() {
+    String uploadId =
+        addCustomerKey(server.createRequest("POST", "/clips/k?uploads"), 'a')
+            .setHeader("x-amz-checksum-algorithm", "CRC32C")
+            .send()
+            .assertStatus(200)
+            .getElementText("UploadId");
+    String entityTag =
+        addCustomerKey(startPart(uploadId), 'a').send().assertStatus(200).headers().get("etag");
+    String target = "/clips/k?uploadId=" + uploadId;
+
+    assertThat(addCustomerKey(server.createRequest("GET", target), 'a').send().getText())
+        .contains(CRC32C);
+    addCustomerKey(server.createRequest("GET", target), 'b')
+        .send()
+        .assertError(400, "InvalidRequest");
+    assertThat(server.createRequest("GET", target).send().assertStatus(200).getText())
+        .contains("<Part>")
+        .doesNotContain(CRC32C);
+    RawResponse completion =
+        server
+            .createRequest("POST", target)
+            .setBody(
+                "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>"
+                    .formatted(entityTag))
+            .send();
+    assertThat(completion.assertStatus(200).getText()).doesNotContain("Checksum");
+  }
+
+  private static RawRequest addCustomerKey(RawRequest request, char filler) {
+    byte[] key = new byte[32];
+    Arrays.fill(key, (byte) filler);
+    String prefix = "x-amz-server-side-encryption-customer-";
+    return request
+        .setUnsignedHeader("x-forwarded-proto", "https")
+        .setHeader(prefix + "algorithm", "AES256")
+        .setHeader(prefix + "key", Base64.getEncoder().encodeToString(key))
+        .setHeader(
+            prefix + "key-md5",
+            Base64.getEncoder().encodeToString(Digests.MD5.create().digest(key)));
   }
 
   @Test

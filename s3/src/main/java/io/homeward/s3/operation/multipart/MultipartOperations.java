@@ -92,8 +92,8 @@ public final class MultipartOperations {
 
   public static CompletableFuture<S3Response> completeUpload(RequestContext context) {
     var parser = new CompletionParser(context.request());
-    RequestedEncryption encryption =
-        UploadEncryption.resolveForCompletion(context, UploadIds.getUploadId(context.request()));
+    String uploadId = UploadIds.getUploadId(context.request());
+    RequestedEncryption encryption = UploadEncryption.resolveWithOptionalKey(context, uploadId);
     return context
         .authorize(Action.ACTION_WRITE)
         .thenCompose(
@@ -110,7 +110,9 @@ public final class MultipartOperations {
                   startDocument("CompleteMultipartUploadResult", context)
                       .add("Location", context.getObjectUrl(context.getKey()))
                       .add("ETag", EntityTags.format(info));
-              ChecksumFormat.writeObjectElements(document, info);
+              if (UploadEncryption.mayRevealChecksums(uploadId, encryption)) {
+                ChecksumFormat.writeObjectElements(document, info);
+              }
               S3Response response = S3Response.createXml(document);
               EncryptionHeaders.addHeaders(response, info.getEncryption(), encryption);
               ExpirationHeaders.addExpiration(response, context, context.getKey(), info);
@@ -135,6 +137,9 @@ public final class MultipartOperations {
             ? 0
             : (int) S3Request.parseNumber("part-number-marker", markerText, 0, Integer.MAX_VALUE);
     int maxPartCount = request.getPageSize("max-parts");
+    boolean includesChecksums =
+        UploadEncryption.mayRevealChecksums(
+            uploadId, UploadEncryption.resolveWithOptionalKey(context, uploadId));
     return context
         .authorize(Action.ACTION_WRITE)
         .thenCompose(
@@ -149,7 +154,8 @@ public final class MultipartOperations {
             page ->
                 ExpirationHeaders.addAbortDate(
                     S3Response.createXml(
-                        describeParts(startDocument("ListPartsResult", context), page)
+                        describeParts(
+                                startDocument("ListPartsResult", context), page, includesChecksums)
                             .add("UploadId", uploadId)
                             .add("PartNumberMarker", marker)
                             .add("MaxParts", maxPartCount)),
@@ -179,7 +185,8 @@ public final class MultipartOperations {
                         }));
   }
 
-  private static XmlWriter describeParts(XmlWriter document, PartPage page) {
+  private static XmlWriter describeParts(
+      XmlWriter document, PartPage page, boolean includesChecksums) {
     UploadInfo upload = page.getUpload();
     document.addAccount("Initiator").addAccount("Owner").add("StorageClass", "STANDARD");
     ChecksumFormat.writeAlgorithmElements(
@@ -191,7 +198,9 @@ public final class MultipartOperations {
           .addTime("LastModified", part.getLastModifiedMillis())
           .add("ETag", EntityTags.format(part.getMd5()))
           .add("Size", part.getSize());
-      ChecksumFormat.writeElement(document, part.getChecksum(), 0);
+      if (includesChecksums) {
+        ChecksumFormat.writeElement(document, part.getChecksum(), 0);
+      }
       document.close();
     }
     if (page.getPartsCount() > 0) {

@@ -40,9 +40,15 @@ public final class UploadEncryption {
     return resolveRequest(context, uploadId, /* allowsMissingKey= */ false);
   }
 
-  /** A completion needs no key, but one that it has must be right. */
-  static RequestedEncryption resolveForCompletion(RequestContext context, String uploadId) {
+  /** A completion or a listing of parts needs no key, but one that it has must be right. */
+  static RequestedEncryption resolveWithOptionalKey(RequestContext context, String uploadId) {
     return resolveRequest(context, uploadId, /* allowsMissingKey= */ true);
+  }
+
+  /** A checksum confirms a guess at the plaintext, so with SSE-C only the key's holder gets it. */
+  static boolean mayRevealChecksums(String uploadId, RequestedEncryption resolved) {
+    Matcher suffixes = SUFFIXES.matcher(uploadId);
+    return resolved.hasCustomerKey() || !suffixes.find() || suffixes.group(3) == null;
   }
 
   private static RequestedEncryption resolveRequest(
