@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.homeward.protocol.console.UploadActivity;
 import io.homeward.protocol.console.UploadRate;
 import io.homeward.s3.activity.UploadActivities;
+import io.homeward.s3.wire.XmlElement;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -317,6 +318,14 @@ class SdkTest {
 
   private void putText(String key, String text) {
     client.putObject(request -> request.bucket(BUCKET).key(key), RequestBody.fromString(text));
+  }
+
+  @Test
+  void errorThatNamesANoncharacterIsWellFormed() {
+    RawResponse response = server.createRequest("GET", "/clips/a%EF%BF%BF").omitSignature().send();
+
+    assertThat(XmlElement.parse(response.getText(), "Error").getChildText("Code"))
+        .isEqualTo("AccessDenied");
   }
 
   @Test

@@ -34,7 +34,8 @@ import org.slf4j.event.Level;
 /** Turns an operation's outcome into a response with a request id, and logs and counts it. */
 public final class ResponseFinisher {
   private static final Logger LOG = LoggerFactory.getLogger("io.homeward.s3.requests");
-  private static final CharMatcher CONTROL_CHARACTER = CharMatcher.javaIsoControl();
+  private static final CharMatcher CONTROL_CHARACTER =
+      CharMatcher.javaIsoControl().or(XmlWriter.FORBIDDEN_CHARACTER);
 
   /** Overload fails many requests, and logging each one would add to it. */
   private static final int MAX_WARNINGS_PER_SECOND = 5;

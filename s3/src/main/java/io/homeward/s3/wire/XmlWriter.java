@@ -14,7 +14,9 @@ public final class XmlWriter {
   private static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
   private static final String NAMESPACE = " xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"";
   private static final int SECONDS_PER_DAY = 86_400;
-  private static final CharMatcher FORBIDDEN_CHARACTER =
+
+  /** What XML 1.0 cannot hold, even as a character reference. */
+  public static final CharMatcher FORBIDDEN_CHARACTER =
       CharMatcher.inRange('\0', '\u001F')
           .and(CharMatcher.noneOf("\t\n\r"))
           .or(CharMatcher.anyOf("\uFFFE\uFFFF"));
