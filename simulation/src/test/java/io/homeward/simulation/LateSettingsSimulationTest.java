@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.gateway.common.GatewaySettings;
 import io.homeward.objectapi.BucketAccess;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.objectapi.ObjectStoreException.Reason;
@@ -144,6 +145,41 @@ class LateSettingsSimulationTest {
             CheckedClient.connect(
                 cluster, cluster.listProcesses().getFirst(), TestMaps.BUCKET_NAME));
     cluster.await(reader.readObject("key", new ByteSelection.All()));
+  }
+
+  @Test
+  void completionSealsTheOpenExtentOfAnEarlierPart() {
+    isMapHeldBack = false;
+    SimulatedNode.NodeProcess process = cluster.nodes.getLast().findProcess();
+    cluster.await(process.buckets().createBucket("other", ""));
+    CheckedClient other = cluster.await(CheckedClient.connect(cluster, process, "other"));
+    ClientWrite write = cluster.histories.startWrite(10_000);
+    var upload = UploadInfo.newBuilder().setKey("key").setMetadata(write.createMetadata()).build();
+    String uploadId =
+        cluster.await(client.getStore().createUpload(client.createAccess(), upload)).getUploadId();
+    PartInfo part = cluster.await(client.putPart("key", uploadId, 1, write.createContent()));
+    long endNanos =
+        cluster.timeline.getNanoTime()
+            + GatewaySettings.DEFAULTS.maxExtentAge().dividedBy(3).toNanos();
+    UploadCompletion completion =
+        UploadCompletion.newBuilder()
+            .setUploadId(uploadId)
+            .addParts(CompletedPart.newBuilder().setPartNumber(1).setMd5(part.getMd5()))
+            .build();
+
+    CompletableFuture<?> result =
+        process
+            .buckets()
+            .setShipHomeFirst(TestMaps.BUCKET_NAME, true)
+            .thenCompose(
+                _ -> client.getStore().completeUpload(client.createAccess(), "key", completion));
+    while (cluster.timeline.getNanoTime() < endNanos) {
+      cluster.await(
+          other.putObject("busy", 10_000, WriteCondition.getDefaultInstance(), Duration.ZERO));
+      cluster.timeline.runFor(Duration.ofMillis(200));
+    }
+
+    assertThat(result).isCompleted();
   }
 
   @Test

@@ -316,7 +316,8 @@ public final class RegionExtents {
           extentsByKind.values().stream()
               .flatMap(List::stream)
               .flatMap(extent -> extent.createReport(nowNanos).stream())
-              .toList());
+              .toList(),
+          ids -> closeMatching(extent -> ids.contains(extent.getLocation().getExtentId())));
     }
     replicatedStandbys.keepConnected();
     codedStandbys.keepConnected();

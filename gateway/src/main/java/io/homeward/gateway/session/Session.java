@@ -131,9 +131,9 @@ public final class Session {
   }
 
   /** Lets the copy home start before the seal. A report that fails is replaced by the next. */
-  void reportOpenExtents(List<OpenExtentReport> reports) {
+  void reportOpenExtents(List<OpenExtentReport> reports, Consumer<List<Long>> sealExtents) {
     if (!reports.isEmpty()) {
-      catalog.reportOpenExtents(reports);
+      catalog.reportOpenExtents(reports).thenAccept(sealExtents);
     }
   }
 

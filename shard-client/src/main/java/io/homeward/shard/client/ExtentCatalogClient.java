@@ -128,15 +128,22 @@ public final class ExtentCatalogClient {
     return callSessionShard(homeRegion, update.getSessionId(), request).thenApply(_ -> null);
   }
 
-  /** Lets the catalog start to copy these extents home. It may be lost. */
-  public CompletableFuture<Void> reportOpenExtents(List<OpenExtentReport> reports) {
+  /**
+   * Lets the catalog start to copy these extents home. It may be lost. Returns the ids of those
+   * whose seal a request awaits.
+   */
+  public CompletableFuture<List<Long>> reportOpenExtents(List<OpenExtentReport> reports) {
     return callPerShard(
             reports,
             OpenExtentReport::getExtentId,
             group ->
                 CatalogRequest.newBuilder()
                     .setReportOpenExtents(ReportOpenExtents.newBuilder().addAllExtents(group)))
-        .thenApply(_ -> null);
+        .thenApply(
+            responses ->
+                responses.stream()
+                    .flatMap(each -> each.getAwaitedExtentIdsList().stream())
+                    .toList());
   }
 
   /** Releases ranges that no row refers to any longer. They stay readable for a grace period. */

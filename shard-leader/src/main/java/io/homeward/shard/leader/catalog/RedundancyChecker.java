@@ -138,7 +138,7 @@ final class RedundancyChecker {
     }
 
     private CatalogResponse expediteCopiesHome(List<ExtentRow> rows) {
-      rows.forEach(row -> tasks.expedite(ExtentRows.getId(row), Set.of()));
+      rows.forEach(row -> tasks.expediteCopyHome(ExtentRows.getId(row)));
       boolean isReachable =
           rows.stream()
               .map(ExtentRows::getRegion)

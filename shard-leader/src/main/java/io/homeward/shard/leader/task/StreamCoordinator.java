@@ -32,6 +32,7 @@ public final class StreamCoordinator {
   }
 
   public CompletableFuture<CatalogResponse> handleReports(ReportOpenExtents request) {
+    CatalogResponse.Builder response = CatalogLeader.createResponse(true).toBuilder();
     for (OpenExtentReport report : request.getExtentsList()) {
       if (log.getLocalState()
           .findExtent(report.getExtentId())
@@ -39,9 +40,12 @@ public final class StreamCoordinator {
           .isPresent()) {
         reports.addReport(report);
         tasks.scheduleIfAbsent(report.getExtentId());
+        if (tasks.isCopyHomeAwaited(report.getExtentId())) {
+          response.addAwaitedExtentIds(report.getExtentId());
+        }
       }
     }
-    return completedFuture(CatalogLeader.createResponse(true));
+    return completedFuture(response.build());
   }
 
   /** Logs the length only if it extends the home prefix. */

@@ -47,7 +47,7 @@ public final class TaskScheduler {
   private static final int MAX_ENTRIES_PER_STEP = 64;
 
   /** A request waits for the extent's repair, and could not confirm some of its replicas. */
-  private record AwaitedRepair(long untilNanos, Set<Long> silentReplicaIds) {}
+  private record AwaitedRepair(long untilNanos, Set<Long> silentReplicaIds, boolean requiresHome) {}
 
   private final LeaderEnvironment environment;
   private final CatalogLog log;
@@ -102,8 +102,23 @@ public final class TaskScheduler {
    * For a few seconds, raises the task's priority and treats {@code silentReplicaIds} as failed.
    */
   public void expedite(long extentId, Set<Long> silentReplicaIds) {
+    markAwaited(extentId, silentReplicaIds, /* requiresHome= */ false);
+  }
+
+  /** Like {@link #expedite}, and also asks the writer of an open extent to seal it. */
+  public void expediteCopyHome(long extentId) {
+    markAwaited(extentId, Set.of(), /* requiresHome= */ true);
+  }
+
+  boolean isCopyHomeAwaited(long extentId) {
+    AwaitedRepair awaited = awaitedRepairsByExtentId.get(extentId);
+    return awaited != null && awaited.requiresHome();
+  }
+
+  private void markAwaited(long extentId, Set<Long> silentReplicaIds, boolean requiresHome) {
     long untilNanos = environment.getNanoTime() + AWAITED_DURATION.toNanos();
-    awaitedRepairsByExtentId.put(extentId, new AwaitedRepair(untilNanos, silentReplicaIds));
+    awaitedRepairsByExtentId.put(
+        extentId, new AwaitedRepair(untilNanos, silentReplicaIds, requiresHome));
     reschedule(extentId);
   }
 
