@@ -7,6 +7,7 @@ import argparse
 import hashlib
 import json
 import math
+import re
 import sqlite3
 import sys
 from collections.abc import Callable, Iterator
@@ -18,6 +19,7 @@ from typing import Any
 import boto3
 import botocore.session
 from boto3.s3.transfer import TransferConfig
+from botocore.auth import AUTH_TYPE_MAPS, S3SigV4Auth
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
@@ -36,6 +38,16 @@ METADATA_FIELDS = (
 )
 
 
+class Signer(S3SigV4Auth):  # type: ignore[misc]
+    """botocore's signer also collapses Unicode spaces, such as U+202F, which servers keep."""
+
+    def _header_value(self, value: str) -> str:
+        return re.sub(r"[ \t]+", " ", value).strip(" ")
+
+
+AUTH_TYPE_MAPS["s3v4"] = Signer
+
+
 def extract_raw_headers(params: dict[str, Any], context: dict[str, Any], **_: Any) -> None:
     """boto3 rewrites Expires as a date, and refuses metadata that is not ASCII."""
     headers = {f"x-amz-meta-{name}": value for name, value in params.pop("Metadata", {}).items()}
@@ -50,7 +62,11 @@ def add_raw_headers(params: dict[str, Any], context: dict[str, Any], **_: Any) -
 
 class Bucket:
     def __init__(self, profile_name: str, name: str) -> None:
-        config = Config(max_pool_connections=THREAD_COUNT, retries={"mode": "standard"})
+        config = Config(
+            max_pool_connections=THREAD_COUNT,
+            retries={"mode": "standard"},
+            signature_version="s3v4",
+        )
         session = botocore.session.Session(profile=profile_name)
         # boto3 prefers AWS_ENDPOINT_URL to the profile's endpoint_url, and ignores it before 1.28.
         endpoint_url = session.get_scoped_config().get("endpoint_url")

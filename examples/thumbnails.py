@@ -32,6 +32,15 @@ CLIENTS_BY_REGION = {
 }
 
 
+def remove_thumbnail(s3: Any, thumbnail: dict[str, str]) -> None:
+    """Deletes an earlier clip's thumbnail. Deleting a missing one could add a delete marker."""
+    try:
+        s3.get_object(**thumbnail)["Body"].close()
+    except s3.exceptions.NoSuchKey:
+        return
+    s3.delete_object(**thumbnail)
+
+
 def make_thumbnail(record: dict[str, Any]) -> bool:
     """Reads the key's current clip, so a repeated or late event does no harm.
 
@@ -55,14 +64,14 @@ def make_thumbnail(record: dict[str, Any]) -> bool:
     # ffmpeg exits with 255 after a signal that it handles.
     if ffmpeg.returncode < 0 or ffmpeg.returncode == 255:
         ffmpeg.check_returncode()
-    if not ffmpeg.stdout:
+    thumbnail = {"Bucket": bucket, "Key": f"thumbnails/{key}.jpg"}
+    if ffmpeg.stdout:
+        s3.put_object(**thumbnail, Body=ffmpeg.stdout, ContentType="image/jpeg")
+        print(f"Made a thumbnail of key={key!r} in region={region}", flush=True)
+    else:
         # Acknowledged, since a repetition would fail too.
+        remove_thumbnail(s3, thumbnail)
         print(f"key={key!r} is not a video: {ffmpeg.stderr!r}", flush=True)
-        return True
-    s3.put_object(
-        Bucket=bucket, Key=f"thumbnails/{key}.jpg", Body=ffmpeg.stdout, ContentType="image/jpeg"
-    )
-    print(f"Made a thumbnail of key={key!r} in region={region}", flush=True)
     try:
         s3.head_object(Bucket=bucket, Key=key, IfMatch=response["ETag"])
     except ClientError:
