@@ -68,5 +68,5 @@ got about 1,100 requests/s from the leader. No profile separates these from the 
 - Retries are in the order of the queue. An event that failed by chance waits for the refused ones before it, at 200 ms each.
 - A run of new events that get a 429 or 503 delays the later ones by up to 200 ms each.
 - Events on which a webhook hangs look like an overload. A run of them shrinks the window, and each then delays the new events by up to 30 s.
-- Kafka gets one page per queue at a time. A dead partition no longer causes repetitions in the others, but it stops the queue, since a key's records must stay in order.
+- Kafka gets one page per queue at a time. A dead partition causes repetitions in the others only in [aborted transactions](kafka-fencing.md), but it stops the queue, since a key's records must stay in order.
   Skipping it would need a cursor per partition.

@@ -78,13 +78,12 @@ public final class TargetClients implements EventPublisher, AutoCloseable {
     if (entry != null) {
       entry.client().close();
     }
-    String threadName = "events-" + target.getName();
     entry =
         new Entry(
             target,
             target.hasKafka()
-                ? new KafkaClient(threadName, target.getKafka(), kafkaBufferBytes, getEpochMillis)
-                : new WebhookClient(threadName, target.getWebhook()),
+                ? new KafkaClient(target, kafkaBufferBytes, getEpochMillis)
+                : new WebhookClient("events-" + target.getName(), target.getWebhook()),
             Counter.builder("homeward.events.delivered")
                 .description("Events that the target has acknowledged")
                 .tag("target", target.getName())

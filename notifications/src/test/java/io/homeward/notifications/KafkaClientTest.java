@@ -5,6 +5,7 @@ import static io.homeward.notifications.WebhookClientTest.awaitFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.protocol.cluster.KafkaTarget;
+import io.homeward.protocol.cluster.NotificationTarget;
 import io.homeward.rpc.tls.CertificateAuthority;
 import io.homeward.shard.api.DeliveryException;
 import java.io.IOException;
@@ -13,7 +14,6 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -93,7 +93,7 @@ class KafkaClientTest {
             .putProperties("security.protocol", "SSL")
             .putProperties("ssl.truststore.type", "PEM")
             .putProperties("ssl.truststore.location", trustStore.toString());
-    try (var client = new KafkaClient("test", target.build(), 1 << 20, () -> 1, Duration.ZERO)) {
+    try (var client = createClient(target)) {
       assertThat(awaitFailure(client.sendEvents(EVENTS))).hasMessageContaining("metadata");
 
       Files.delete(trustStore);
@@ -110,7 +110,12 @@ class KafkaClientTest {
             .putProperties("security.protocol", protocol)
             .putProperties("sasl.mechanism", "PLAIN")
             .putProperties("sasl.jaas.config", LOGIN_PREFIX + loginSuffix);
-    return new KafkaClient("test", target.build(), 1 << 20, () -> 1);
+    return createClient(target);
+  }
+
+  private static KafkaClient createClient(KafkaTarget.Builder target) {
+    return new KafkaClient(
+        NotificationTarget.newBuilder().setName("test").setKafka(target).build(), 1 << 20, () -> 1);
   }
 
   private void answerConnections(byte[] response) {

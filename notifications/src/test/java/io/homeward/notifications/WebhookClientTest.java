@@ -14,6 +14,7 @@ import io.homeward.rpc.tls.PemCredentials;
 import io.homeward.shard.api.DeliveryException;
 import io.homeward.shard.api.DeliveryException.Kind;
 import io.homeward.shard.api.EventPublisher.Event;
+import io.homeward.shard.api.EventSource;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -48,7 +49,13 @@ class WebhookClientTest {
                   .setKey("a \"\u00e9\"+/~")
                   .setSequence(171)
                   .setEvent(ObjectEvent.newBuilder().setType(EventType.EVENT_TYPE_PUT))
-                  .build()));
+                  .build(),
+              new EventSource(
+                  "cluster",
+                  1,
+                  1,
+                  () -> CompletableFuture.completedFuture(null),
+                  new CompletableFuture<>())));
 
   @AutoClose private ServerSocket server;
   @AutoClose private WebhookClient client;

@@ -14,6 +14,8 @@ import io.homeward.common.Cancellable;
 import io.homeward.common.Futures;
 import io.homeward.objectapi.ByteSelection;
 import io.homeward.protocol.cluster.Bucket;
+import io.homeward.protocol.cluster.BucketSettings;
+import io.homeward.protocol.cluster.NotificationRule;
 import io.homeward.protocol.cluster.NotificationTarget;
 import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.cluster.VersioningState;
@@ -25,6 +27,8 @@ import io.homeward.protocol.object.ListQuery;
 import io.homeward.protocol.object.ListedObject;
 import io.homeward.protocol.object.WriteCondition;
 import io.homeward.shard.api.BucketRef;
+import io.homeward.shard.api.DeliveryException;
+import io.homeward.shard.api.EventPublisher.Event;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.client.ShardedIndexClient;
 import io.homeward.storage.StorageMethods;
@@ -36,8 +40,11 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -354,6 +361,75 @@ class FailoverSimulationTest {
     cluster.timeline.runFor(Duration.ofSeconds(5));
 
     assertThat(sequencers).hasSize(3).isSorted();
+  }
+
+  @Test
+  void eventThatKafkaRefusesInAFormerHomeDelaysNoLaterOne() {
+    List<String> sequencers =
+        subscribeKafka(
+            event ->
+                event.homeRegion().equals("sin")
+                    ? Optional.of(DeliveryException.Kind.REFUSED)
+                    : Optional.empty());
+    putObject("refused");
+    await(failOver(false));
+
+    putObject("key");
+    cluster.timeline.runFor(Duration.ofSeconds(5));
+
+    assertThat(sequencers).hasSize(1);
+  }
+
+  @Test
+  void kafkaKeepsTheOrderOfRulesThatAreRemovedAndAddedAgain() {
+    Set<String> cutOffRegions = new HashSet<>(Set.of("sin"));
+    List<String> sequencers =
+        subscribeKafka(
+            event ->
+                cutOffRegions.contains(event.homeRegion())
+                    ? Optional.of(DeliveryException.Kind.UNKNOWN)
+                    : Optional.empty());
+    putObject("key");
+    List<NotificationRule> rules = operator.getPrimary().getSettings().getNotificationRulesList();
+    changeSettings(BucketSettings.Builder::clearNotificationRules);
+    await(failOver(false));
+    changeSettings(settings -> settings.addAllNotificationRules(rules));
+    changeSettings(BucketSettings.Builder::clearNotificationRules);
+    changeSettings(settings -> settings.addAllNotificationRules(rules));
+
+    putObject("key");
+    cluster.timeline.runFor(Duration.ofSeconds(2));
+    cutOffRegions.clear();
+    cluster.timeline.runFor(Duration.ofSeconds(10));
+
+    assertThat(sequencers).hasSize(2).isSorted();
+  }
+
+  private void changeSettings(Consumer<BucketSettings.Builder> change) {
+    await(operator.getProcess("sin").buckets().changeSettings(TestMaps.BUCKET_NAME, change));
+  }
+
+  /** Returns the sequencers that the Kafka target accepts from now on. */
+  private List<String> subscribeKafka(
+      Function<Event, Optional<DeliveryException.Kind>> findFailure) {
+    await(new EventWorkload(cluster).subscribe());
+    var kafka = NotificationTarget.newBuilder().setName(SimulatedTargets.FLAKY_NAME);
+    kafka.getKafkaBuilder();
+    await(operator.getProcess("sin").targets().addTarget(kafka.build(), /* mayReplace= */ true));
+    cluster.timeline.runFor(Duration.ofSeconds(1));
+    List<String> sequencers = new ArrayList<>();
+    cluster.eventPublisher =
+        (target, events) -> {
+          if (target.getName().equals(kafka.getName())) {
+            Optional<DeliveryException.Kind> failure = findFailure.apply(events.getFirst());
+            if (failure.isPresent()) {
+              return CompletableFuture.failedFuture(new DeliveryException(failure.get(), "failed"));
+            }
+            events.forEach(event -> sequencers.add(event.formatSequencer()));
+          }
+          return CompletableFuture.completedFuture(null);
+        };
+    return sequencers;
   }
 
   private CompletableFuture<Duration> startRandomRequest() {

@@ -10,16 +10,20 @@ import io.homeward.cluster.ClusterException.Reason;
 import io.homeward.cluster.map.MapEntries;
 import io.homeward.cluster.map.MapUpdater;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.cluster.NotificationRule;
 import io.homeward.protocol.cluster.NotificationTarget;
 import io.homeward.protocol.cluster.Subscriber;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Changes the notification targets in the cluster map, and the subscribers that name them. */
 public final class NotificationTargets {
@@ -123,8 +127,10 @@ public final class NotificationTargets {
 
   /** Notes that the queues of the bucket's targets stay in {@code region}, which it leaves. */
   public static void recordFormerHome(BucketSettings.Builder settings, String region) {
-    settings.getSubscribersBuilderList().stream()
-        .filter(each -> each.hasEvents() && !each.getFormerHomeRegionsList().contains(region))
+    Stream.concat(
+            settings.getSubscribersBuilderList().stream().filter(Subscriber.Builder::hasEvents),
+            settings.getRemovedSubscribersBuilderList().stream())
+        .filter(each -> !each.getFormerHomeRegionsList().contains(region))
         .forEach(each -> each.addFormerHomeRegions(region));
   }
 
@@ -153,19 +159,37 @@ public final class NotificationTargets {
       targetIds.add(rule.getSubscriberId());
     }
     List<Subscriber> previous = settings.build().getSubscribersList();
-    settings.clearSubscribers();
+    Map<Long, List<String>> formerHomesByRemovedId = new LinkedHashMap<>();
+    settings
+        .getRemovedSubscribersList()
+        .forEach(
+            each ->
+                formerHomesByRemovedId.put(
+                    each.getId(), List.copyOf(each.getFormerHomeRegionsList())));
+    settings.clearSubscribers().clearRemovedSubscribers();
     for (Subscriber subscriber : previous) {
       if (!subscriber.hasEvents() || targetIds.remove(subscriber.getId())) {
         settings.addSubscribers(subscriber);
+      } else if (map.getFeatureVersion() >= FeatureVersion.V5) {
+        formerHomesByRemovedId.put(subscriber.getId(), subscriber.getFormerHomeRegionsList());
       }
     }
-    targetIds.forEach(
-        id ->
-            settings
-                .addSubscribersBuilder()
-                .setId(id)
-                .getEventsBuilder()
-                .setBucketName(bucket.getName()));
+    for (long id : targetIds) {
+      settings
+          .addSubscribersBuilder()
+          .setId(id)
+          .addAllFormerHomeRegions(formerHomesByRemovedId.getOrDefault(id, List.of()))
+          .getEventsBuilder()
+          .setBucketName(bucket.getName());
+      formerHomesByRemovedId.remove(id);
+    }
+    formerHomesByRemovedId.forEach(
+        (id, regions) -> {
+          if ((settings.hasStandby() || !regions.isEmpty())
+              && map.getNotificationTargetsList().stream().anyMatch(each -> each.getId() == id)) {
+            settings.addRemovedSubscribersBuilder().setId(id).addAllFormerHomeRegions(regions);
+          }
+        });
   }
 
   private static long resolveArn(ClusterMap.Builder map, String arn) {

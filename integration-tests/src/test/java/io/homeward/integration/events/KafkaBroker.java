@@ -35,6 +35,10 @@ final class KafkaBroker implements AutoCloseable {
 
   /** Nothing listens before {@link #start}. */
   KafkaBroker(Path directory) throws Exception {
+    this(directory, Map.of());
+  }
+
+  KafkaBroker(Path directory, Map<String, String> extraSettings) throws Exception {
     String controller = "127.0.0.1:" + (ports.basePort() + 1);
     var settings = new Properties();
     settings.put("process.roles", "broker,controller");
@@ -58,6 +62,7 @@ final class KafkaBroker implements AutoCloseable {
     settings.put("controller.quorum.voters", "1@" + controller);
     settings.put("log.dirs", directory.toString());
     settings.put("log.cleaner.dedupe.buffer.size", String.valueOf(2 << 20));
+    settings.putAll(extraSettings);
     new Formatter()
         .setNodeId(1)
         .setClusterId(Uuid.randomUuid().toString())

@@ -14,7 +14,12 @@ public interface EventPublisher {
    * @param dataRegion where a new object's first bytes are now; otherwise the home region
    */
   record Event(
-      long bucketId, String bucketName, String homeRegion, String dataRegion, ChangeRow row) {
+      long bucketId,
+      String bucketName,
+      String homeRegion,
+      String dataRegion,
+      ChangeRow row,
+      EventSource source) {
     private static final HexFormat SEQUENCER_FORMAT = HexFormat.of().withUpperCase();
 
     /** It rises per key. With a fixed length, sequencers compare equally as text and as numbers. */
@@ -27,7 +32,7 @@ public interface EventPublisher {
 
   /**
    * Completes, on any thread, once {@code target} has acknowledged all of {@code events}. It fails
-   * with a {@link DeliveryException}, at the latest after a timeout.
+   * with a {@link DeliveryException}, at the latest after a timeout. The events have one source.
    */
   CompletableFuture<?> publishEvents(NotificationTarget target, List<Event> events);
 }

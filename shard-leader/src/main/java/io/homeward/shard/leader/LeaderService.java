@@ -102,7 +102,7 @@ final class LeaderService implements AutoCloseable {
     releases = new ReleaseDelivery(loop, group);
     changes =
         new ChangeDelivery(
-            homeRegion,
+            shard,
             loop,
             group,
             settings.maxChangeLogBytes(),

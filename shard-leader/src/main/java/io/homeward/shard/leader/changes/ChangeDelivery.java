@@ -1,9 +1,14 @@
 package io.homeward.shard.leader.changes;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.common.Cancellable;
 import io.homeward.common.Scheduler;
 import io.homeward.consensus.ReadSize;
 import io.homeward.consensus.ReplicatedGroup;
+import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.ChangeRow;
 import io.homeward.protocol.index.Command;
 import io.homeward.protocol.index.CommandResult;
@@ -11,6 +16,7 @@ import io.homeward.protocol.index.SourceShardState;
 import io.homeward.protocol.index.Subscription;
 import io.homeward.protocol.index.SubscriptionStatus;
 import io.homeward.protocol.index.SubscriptionStatuses;
+import io.homeward.shard.api.EventSource;
 import io.homeward.shard.leader.ShardLoop;
 import io.homeward.shard.leader.outbox.OutboxDelivery;
 import io.homeward.shard.state.ChangeQueues;
@@ -40,7 +46,8 @@ public final class ChangeDelivery implements Cancellable {
       long attachment,
       Consumer<Subscription> follow,
       Cancellable task,
-      LongSupplier getAttemptedSequence) {}
+      LongSupplier getAttemptedSequence,
+      LongSupplier getAnsweredSequence) {}
 
   /** All deliveries have failed since {@code firstNanos}, at {@code acknowledgedSequence}. */
   private record Failure(
@@ -53,6 +60,7 @@ public final class ChangeDelivery implements Cancellable {
   private final Function<Subscription, Optional<ChangeSink>> createSink;
   private final SubscriptionMaintenance maintenance;
   private final FormerQueues formerQueues;
+  private final EventSource source;
   private final Map<SubscriptionId, Delivery> deliveries = new HashMap<>();
   private final Map<SubscriptionId, Failure> lastFailures = new HashMap<>();
   private final Set<SubscriptionId> changedIds = new LinkedHashSet<>();
@@ -65,17 +73,25 @@ public final class ChangeDelivery implements Cancellable {
    * @param createSink returns none for a subscriber that reads its queue by itself
    */
   public ChangeDelivery(
-      String homeRegion,
+      Shard shard,
       ShardLoop loop,
       ReplicatedGroup<Command, CommandResult> group,
       long maxByteCount,
       Function<Subscription, Optional<ChangeSink>> createSink) {
-    this.homeRegion = homeRegion;
+    homeRegion = shard.getHomeRegion();
     this.loop = loop;
     this.group = group;
     this.createSink = createSink;
     scheduler = loop.router().getScheduler();
     formerQueues = new FormerQueues(homeRegion, loop.router());
+    ClusterSnapshot snapshot = loop.router().getClusterView().getSnapshot();
+    source =
+        new EventSource(
+            snapshot.getMap().getClusterId(),
+            shard.getId(),
+            Math.max(1, snapshot.getShards(homeRegion).size()),
+            this::confirmLeadership,
+            new CompletableFuture<>());
     maintenance =
         new SubscriptionMaintenance(loop, group, maxByteCount, this::getAttemptedSequence);
     ChangeQueues.listSubscriptions(group.getLocalState())
@@ -92,6 +108,9 @@ public final class ChangeDelivery implements Cancellable {
 
   public CompletableFuture<SubscriptionStatuses> readStatuses() {
     Map<SubscriptionId, Failure> failures = Map.copyOf(lastFailures);
+    Map<SubscriptionId, Long> answeredSequences = new HashMap<>();
+    deliveries.forEach(
+        (id, each) -> answeredSequences.put(id, each.getAnsweredSequence().getAsLong()));
     long nowMillis = scheduler.getEpochMillis();
     return group.readInBackground(
         ReadSize.MANY_ROWS,
@@ -103,9 +122,15 @@ public final class ChangeDelivery implements Cancellable {
             for (ChangeRow first :
                 ChangeQueues.readChanges(
                     store, subscription, subscription.getAcknowledgedSequence(), 1)) {
-              status
-                  .setLagMillis(Math.max(0, nowMillis - first.getTimeMillis()))
-                  .setFirstGeneration(first.getEvent().getSettingsGeneration());
+              status.setLagMillis(Math.max(0, nowMillis - first.getTimeMillis()));
+            }
+            long answeredSequence =
+                Math.max(
+                    subscription.getAcknowledgedSequence(),
+                    answeredSequences.getOrDefault(SubscriptionId.of(subscription), 0L));
+            for (ChangeRow first :
+                ChangeQueues.readChanges(store, subscription, answeredSequence, 1)) {
+              status.setFirstGeneration(first.getEvent().getSettingsGeneration());
             }
             Failure failure = failures.get(SubscriptionId.of(subscription));
             if (failure != null) {
@@ -148,6 +173,14 @@ public final class ChangeDelivery implements Cancellable {
     maintenance.cancel();
     formerQueues.cancel();
     deliveries.values().forEach(delivery -> delivery.task().cancel());
+    source.termEnd().complete(null);
+  }
+
+  private CompletableFuture<?> confirmLeadership() {
+    return completedFuture(null)
+        .thenComposeAsync(_ -> group.read(_ -> true), scheduler)
+        // The read may have succeeded in a later term of this node.
+        .thenRunAsync(() -> checkState(!isCancelled, "The leader's term has ended"), scheduler);
   }
 
   private void followChanges() {
@@ -191,16 +224,22 @@ public final class ChangeDelivery implements Cancellable {
     Consumer<Throwable> onFailure = failure -> handleFailure(id, attachment, failure);
     if (subscription.getSubscriber().hasEvents()) {
       var events =
-          new EventDelivery(subscription, homeRegion, loop, group, formerQueues, onFailure);
+          new EventDelivery(subscription, homeRegion, source, loop, group, formerQueues, onFailure);
       return Optional.of(
           new Delivery(
-              attachment, events::followSubscription, events, events::getAttemptedSequence));
+              attachment,
+              events::followSubscription,
+              events,
+              events::getAttemptedSequence,
+              events::getAnsweredSequence));
     }
     return createSink
         .apply(subscription)
         .map(sink -> new ChangeOutbox(id, scheduler, group, sink, loop.standbyPages(), onFailure))
         .map(outbox -> new OutboxDelivery<>(scheduler, outbox, SINK_DELAYS))
-        .map(outbox -> new Delivery(attachment, _ -> outbox.scheduleDelivery(), outbox, () -> 0));
+        .map(
+            outbox ->
+                new Delivery(attachment, _ -> outbox.scheduleDelivery(), outbox, () -> 0, () -> 0));
   }
 
   private long getAttemptedSequence(SubscriptionId id) {

@@ -20,6 +20,7 @@ import io.homeward.protocol.index.Subscription;
 import io.homeward.shard.api.DeliveryException;
 import io.homeward.shard.api.DeliveryException.Kind;
 import io.homeward.shard.api.EventPublisher.Event;
+import io.homeward.shard.api.EventSource;
 import io.homeward.shard.leader.ShardLoop;
 import io.homeward.shard.leader.changes.EventDispatcher.LaneKind;
 import io.homeward.shard.leader.changes.EventDispatcher.Reservation;
@@ -46,6 +47,7 @@ final class EventDelivery implements Cancellable {
 
   private final SubscriptionId id;
   private final String homeRegion;
+  private final EventSource source;
   private final Scheduler scheduler;
   private final EventDispatcher dispatcher;
   private final ReplicatedGroup<Command, CommandResult> group;
@@ -65,6 +67,7 @@ final class EventDelivery implements Cancellable {
   EventDelivery(
       Subscription subscription,
       String homeRegion,
+      EventSource source,
       ShardLoop loop,
       ReplicatedGroup<Command, CommandResult> group,
       FormerQueues formerQueues,
@@ -72,6 +75,7 @@ final class EventDelivery implements Cancellable {
     this.formerQueues = formerQueues;
     this.subscription = subscription;
     this.homeRegion = homeRegion;
+    this.source = source;
     this.group = group;
     this.onFailure = onFailure;
     id = SubscriptionId.of(subscription);
@@ -100,6 +104,13 @@ final class EventDelivery implements Cancellable {
     return Math.min(firstScan.cursor, firstScan.restartSequence);
   }
 
+  /** Returns the sequence up to which a Kafka target has accepted or refused every row. */
+  long getAnsweredSequence() {
+    return firstScan.pendingRowCount == 0
+        ? getAttemptedSequence()
+        : Math.min(firstScan.pageStartSequence, getAttemptedSequence());
+  }
+
   @Override
   public void cancel() {
     isCancelled = true;
@@ -125,7 +136,8 @@ final class EventDelivery implements Cancellable {
               .thenApply(
                   region ->
                       new PendingEvent(
-                          new Event(id.bucketId(), bucketName, homeRegion, region, entry.row()),
+                          new Event(
+                              id.bucketId(), bucketName, homeRegion, region, entry.row(), source),
                           entry.sequences())));
     }
     return Futures.collectAll(events);
@@ -243,6 +255,7 @@ final class EventDelivery implements Cancellable {
     /** The cursor returns here before the next page. */
     private long restartSequence = Long.MAX_VALUE;
 
+    private long pageStartSequence;
     private long pageEndSequence;
     private boolean isBehind;
     private boolean isNearTail;
@@ -272,6 +285,7 @@ final class EventDelivery implements Cancellable {
     Range<Long> beginPage() {
       cursor = getAttemptedSequence();
       restartSequence = Long.MAX_VALUE;
+      pageStartSequence = cursor;
       pageEndSequence = Math.max(cursor, subscription.getLastSequence());
       return Range.openClosed(cursor, pageEndSequence);
     }

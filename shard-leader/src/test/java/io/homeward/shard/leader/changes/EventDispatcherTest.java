@@ -10,6 +10,7 @@ import io.homeward.protocol.cluster.ClusterMap;
 import io.homeward.protocol.index.ChangeRow;
 import io.homeward.shard.api.DeliveryException;
 import io.homeward.shard.api.EventPublisher.Event;
+import io.homeward.shard.api.EventSource;
 import io.homeward.shard.leader.changes.EventDispatcher.LaneKind;
 import io.homeward.testkit.SimulatedScheduler;
 import java.time.Duration;
@@ -26,7 +27,17 @@ class EventDispatcherTest {
   private static final PendingEvent EVENT =
       new PendingEvent(
           new Event(
-              1, "clips", "sin", "sin", ChangeRow.newBuilder().setKey("k".repeat(800)).build()),
+              1,
+              "clips",
+              "sin",
+              "sin",
+              ChangeRow.newBuilder().setKey("k".repeat(800)).build(),
+              new EventSource(
+                  "cluster",
+                  1,
+                  1,
+                  () -> CompletableFuture.completedFuture(null),
+                  new CompletableFuture<>())),
           Range.openClosed(0L, 1L));
 
   private final SimulatedScheduler scheduler = new SimulatedScheduler();
