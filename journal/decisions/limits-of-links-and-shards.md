@@ -31,6 +31,67 @@ a response's size. A new traffic class would need a further connection from each
 **Wrong guess.** Batch deletes and completions seemed to collapse too, at 0 to 24%. The load had reused five sets of keys and one upload. A write that arrives late behind
 another write of its key is [sent again](abandoned-writes.md), so on a congested link a few hot keys double their own bytes. With distinct keys both reached 97%. That limit remains.
 
+## Measurements
+
+The aim: at three times the capacity of a link or a shard, no node exits, the excess gets `SlowDown`, goodput stays above 80%, and all is normal 5 s after the end.
+Each row is one open-loop run with five nodes per region, on a shared machine at a load average of 100 to 400. Keys have 1,024 bytes, and headers and tags 10 KB.
+No node exited. "After" is a third of the capacity, from 5 to 9 s after the end.
+
+### A link
+
+Capacity is the link's rate divided by a request's estimated bytes. Small uploads and reads, five per second each, all succeeded beside these loads. The runs of 20 s had drafts of the fix.
+
+| Request | Mbps | Memory | Seconds | Goodput | The excess | After |
+|---|---|---|---|---|---|---|
+| PutObject | 15 | `server` | 60 | 90% | `SlowDown` | Normal |
+| PutObject | 15 | `dev` | 20 | 90% | `SlowDown` | Normal |
+| HeadObject | 15 | `server` | 60 | 91% | 503, which has no code here | Normal |
+| HeadObject | 15 | `dev` | 20 | 84% | The same | Normal |
+| PutObjectTagging | 10 | `dev` | 60 | 90% | 16 of 31,531 timed out | Normal |
+| GetObject of 100 bytes | 15 | `dev` | 20 | 81% | 33 of 7,842 timed out | Normal |
+| DeleteObject | 3 | `dev` | 20 | 83% | `SlowDown` | Normal |
+| Completion of 10,000 parts, which home rejects | 10 | `dev` | 20 | 97% | `SlowDown` | Normal |
+| CopyObject | 15 | `dev` | 20 | **59%** | `SlowDown` | Normal |
+| Listing of 1,000 keys | 50 | `dev` | 60 | 98% | 10 of 630 timed out | **1 of 7 refused, and waits of 10 s** |
+| DeleteObjects of 1,000 keys | 50 | `dev` | 60 | 96% of the keys; **107 of 1,092 whole** | `SlowDown` | **4 of 8 refused** |
+| The same | 50 | `server` | 60 | 96%; **137 whole** | One timed out | **5 of 8 refused** |
+
+- A copy's lookup and its commit cross the link in the same direction. The lookups of the excess alone take a quarter of it.
+- Listings and batches were normal after most runs of 20 s. After 60 s they waited for up to 22 s, which fits admission's queue for clients with few connections. That was not traced.
+- Each write of a batch is dropped by itself, so most batches fail for some keys.
+
+### A shard
+
+All five voters of the only shard shared one core, with `dev`'s memory. Capacity was measured in a closed loop just before. It rose during the runs, as the JVMs compiled, so the overload fell.
+
+| Request | Offered per second | Goodput before the [window](../bugs/large-writes-collapsed-a-shard.md), 30 s | With it, 60 s | The excess | After |
+|---|---|---|---|---|---|
+| PutObject | 780 | 7% of 260 | 59 to 85% in the first 30 s, then more; 132% in all | `SlowDown`, also for 42% of the same key's small uploads | Normal |
+| DeleteObjects | 11, then 22 | 12% | **74%** of the keys | 31 of 1,155 timed out | Normal |
+| Listing | 146 | 142% | | 19 of 2,315 timed out | Normal |
+| HeadObject | 6,200 | 138% | | 503 | Normal |
+
+Not measured: a shard with `server`'s memory, the other kinds of request at a shard, and a link that loses packets when it is full. The pacer does not count the retransmissions of calls.
+
+### 100 standbys
+
+With 16 shards, 50 Mbps and objects of 60 KB that were written during a partition, the rows had caught up at the first sample, 16 s after the healing.
+
+| | Memory | Idle traffic towards the standbys | Objects' bytes, as a share of the link |
+|---|---|---|---|
+| Polls for checkpoints in two datagrams | `dev` | 2.15 Mbps | 86% |
+| **Once, over TCP** | `server` | 1.14 Mbps | 93% |
+
+The polls explain two points. In the first run the pacer also sent 4% more than the objects' bytes, which was not traced.
+
+### 100 event targets
+
+One bucket had a healthy webhook, and nine each of eleven faulty targets. Webhooks took 25 s, answered 400 or 503, hung, refused connections or sent another protocol; Kafka brokers did the last three.
+It got 50 uploads per second, for 120 s with `dev`'s memory and for 40 s with `server`'s.
+
+All uploads succeeded, with an unchanged median of 60 ms. The healthy target got every event, within 1.1 s. The busiest node's heap grew from about 30 to 53 MB, and its threads by 120, and both then stayed level.
+Of 60 simultaneous batch deletes, the excess got [`SlowDown`](../bugs/overloaded-batches-were-unavailable.md).
+
 ## An hour of mixed load
 
 Ten nodes in two homes with `dev`'s memory served 50 requests per second for 65 minutes, before the changes above: uploads, reads, copies, tags, listings, versions,
