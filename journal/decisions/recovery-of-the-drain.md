@@ -155,3 +155,6 @@ of 180 the cap engaged all the same, and the drain held 88%.
 
 So the target is met for a link that returns to its former rate. For a new rate the drain meets it, and the uploads miss it by the one overshoot that is explained above.
 After a partition of 25 s, a link of 100 Mbps on a busy machine carried 100, 98 and 96% in the first three seconds that were sampled.
+
+A later run of the tester's case, on 12 cores of a busy machine, drained 2.99 GB in 27 s after a rise from 20 Mbps to 1 Gbps. Less the 3 s that it allows for the rise, that is 100% of the link.
+An earlier run had reached 91%. Nothing was changed for it.
