@@ -42,13 +42,13 @@ Seeds 51 and 68 of the first sequence failed because a restore had no downtime. 
 
 ## Does it find the earlier bugs?
 
-Each fix was taken out of a scratch copy. The failing seeds of the first two passed with the fix; of the third, 10 did, and the others did not show this violation beside another mutation. The runs were stopped by time, so their counts differ. Seeds shift with any change of timing.
+Each fix was taken out of a scratch copy. The failing seeds passed with the fix; 124 and 138 were not repeated on unchanged code. The runs were stopped by time, so their counts differ. Seeds shift with any change of timing.
 
 | Bug | Taken out | Failing seeds | Violation |
 |---|---|---|---|
 | [`recover` replaced later writes](../bugs/recover-replaced-later-writes.md) | The home's record in the minimum number, and `CONFLICT` | 7 and 65, of 97 | The versions are not in the order of their writes |
 | [`region remove` dropped awaited bytes](../bugs/region-removal-dropped-awaited-bytes.md) | The drain's wait for awaiting buckets | 12 and 32, of 36 that mostly favor removals | Lost without consent |
-| [A move deleted the only bytes](../bugs/move-deleted-the-only-bytes.md) | The scan of a new standby, and both proofs | 10, 124 and 138, of 156, with evenly chosen steps. With favored steps, none of about 150. | Lost without consent |
+| [A move deleted the only bytes](../bugs/move-deleted-the-only-bytes.md) | The scan of a new standby, and both proofs | 373, of about 240. With evenly chosen steps: 10, 124 and 138, of 156. | Lost without consent |
 
 ## Result
 
