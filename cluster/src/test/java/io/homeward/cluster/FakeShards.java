@@ -124,6 +124,11 @@ final class FakeShards implements ShardControl {
   }
 
   @Override
+  public CompletableFuture<Optional<String>> findObsoleteSource(Bucket primary) {
+    throw new UnsupportedOperationException("No bucket has a standby");
+  }
+
+  @Override
   public CompletableFuture<Optional<String>> findByteGaps(Bucket copy, boolean mayHaveLostCommits) {
     throw new UnsupportedOperationException("No bucket has a standby");
   }

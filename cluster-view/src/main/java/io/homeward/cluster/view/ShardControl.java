@@ -59,4 +59,10 @@ public interface ShardControl {
    * @param mayHaveLostCommits also searches the home for rows whose bytes have been released
    */
   CompletableFuture<Optional<String>> findByteGaps(Bucket copy, boolean mayHaveLostCommits);
+
+  /**
+   * Describes bytes that {@code primary} has, but its standby awaits from elsewhere. It never
+   * fails.
+   */
+  CompletableFuture<Optional<String>> findObsoleteSource(Bucket primary);
 }

@@ -220,6 +220,9 @@ public final class StandbyFailover {
             _ ->
                 shardControl.findByteGaps(
                     Standbys.getStandby(bucket), /* mayHaveLostCommits= */ false))
+        .thenCompose(
+            gaps ->
+                gaps.isPresent() ? completedFuture(gaps) : shardControl.findObsoleteSource(bucket))
         .thenAccept(
             gaps ->
                 require(

@@ -5,11 +5,11 @@ import io.homeward.protocol.cluster.BucketSettings;
 import io.homeward.protocol.index.ChangeCause;
 import io.homeward.protocol.index.KeyUpdate;
 import io.homeward.protocol.index.ObjectRow;
+import io.homeward.protocol.index.SegmentRow;
 import io.homeward.protocol.index.VersionCopy;
 import io.homeward.protocol.index.VersionRecovery;
 import io.homeward.protocol.index.VersionRepair;
 import io.homeward.protocol.storage.Fragment;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -27,15 +27,18 @@ record VersionImports(StandbyVersions versions, RangeOwnership ownership) {
   void repairVersions(KeyValueBatch batch, WriteTime time, long bucketId, VersionRepair repair) {
     Set<Long> damagedIds = Set.copyOf(repair.getDamagedExtentIdsList());
     Predicate<Fragment> isDamaged = fragment -> damagedIds.contains(fragment.getExtentId());
+    Set<Long> obsoleteNumbers = Set.copyOf(repair.getObsoleteAwaitedNumbersList());
     for (KeyUpdate update : repair.getUpdatesList()) {
       ObjectRow source = parseRow(update);
       KeyRows key = KeyRows.read(batch, bucketId, update.getKey());
       ObjectRow local = key.findByNumber(StandbyVersions.getVersion(source));
       if (local != null && VersionCopies.countParts(local) > 0) {
-        discardDamagedParts(batch, local, update.getVersions(0), isDamaged);
+        discardDamagedParts(
+            batch, bucketId, local, update.getVersions(0), isDamaged, obsoleteNumbers);
         versions.addParts(batch, time, bucketId, update.getKey(), local, update.getVersions(0));
       } else if (local != null
-          && ObjectTable.readAllFragments(batch, local).stream().anyMatch(isDamaged)) {
+          && (obsoleteNumbers.contains(local.getAwaitedNumber())
+              || ObjectTable.readAllFragments(batch, local).stream().anyMatch(isDamaged))) {
         replaceBytes(batch, time, key, local, source);
       }
     }
@@ -75,12 +78,19 @@ record VersionImports(StandbyVersions versions, RangeOwnership ownership) {
   }
 
   private void discardDamagedParts(
-      KeyValueBatch batch, ObjectRow local, VersionCopy copy, Predicate<Fragment> isDamaged) {
+      KeyValueBatch batch,
+      long bucketId,
+      ObjectRow local,
+      VersionCopy copy,
+      Predicate<Fragment> isDamaged,
+      Set<Long> obsoleteNumbers) {
     for (int offset = 0; offset < copy.getPartsCount(); offset++) {
       int index = copy.getFirstPartIndex() + offset;
-      List<Fragment> fragments = ObjectTable.getSegment(batch, local, index).getFragmentsList();
-      if (fragments.stream().anyMatch(isDamaged)) {
-        ownership.releaseRanges(batch, fragments);
+      SegmentRow part = ObjectTable.getSegment(batch, local, index);
+      if (obsoleteNumbers.contains(part.getAwaitedNumber())
+          || part.getFragmentsList().stream().anyMatch(isDamaged)) {
+        ownership.releaseRanges(batch, part.getFragmentsList());
+        AwaitedBytes.deleteRow(batch, bucketId, part.getAwaitedNumber());
         batch.put(RowKeys.createSegmentKey(local, index), StandbyVersions.ABSENT_PART);
       }
     }
@@ -92,6 +102,7 @@ record VersionImports(StandbyVersions versions, RangeOwnership ownership) {
   private void replaceBytes(
       KeyValueBatch batch, WriteTime time, KeyRows key, ObjectRow local, ObjectRow source) {
     ownership.releaseRanges(batch, ObjectTable.readAllFragments(batch, local));
+    AwaitedBytes.deleteRow(batch, key.getBucketId(), local.getAwaitedNumber());
     for (int index = 0; index < local.getSegmentCount(); index++) {
       batch.delete(RowKeys.createSegmentKey(local, index));
     }

@@ -82,6 +82,38 @@ class VersionImportsTest {
   }
 
   @Test
+  void replacesOnlyTheObsoleteAwaitedRows() {
+    stream.uploadInParts("parts", 3, 2);
+    stream.source.putObject("segments", 20);
+    stream.attach(1);
+    stream.catchUp();
+    List<AwaitedRow> rows = TestStream.listAwaited(standby);
+    var repair =
+        VersionRepair.newBuilder()
+            .setAttachment(1)
+            .addAllUpdates(stream.exportVersions())
+            .addObsoleteAwaitedNumbers(rows.get(1).getNumber())
+            .addObsoleteAwaitedNumbers(rows.get(3).getNumber());
+
+    applyCommand(StandbyCommand.newBuilder().setRepair(repair));
+    List<AwaitedRow> repairedRows = TestStream.listAwaited(standby);
+    applyCommand(StandbyCommand.newBuilder().setRepair(repair));
+
+    assertThat(TestStream.listAwaited(standby))
+        .isEqualTo(repairedRows)
+        .map(row -> row.getKey() + " " + row.getPartIndex())
+        .containsExactly("parts 0", "parts 2", "parts 1", "segments 0");
+    // A transfer from the former source may have another secret.
+    assertThat(TestStream.commitCopy(standby, TestStream.createCopy(standby, rows.get(3))))
+        .isEqualTo(IndexStatus.INDEX_STATUS_PRECONDITION_FAILED);
+    repairedRows.forEach(
+        row -> TestStream.commitCopy(standby, TestStream.createCopy(standby, row)));
+    assertThat(TestStream.listAwaited(standby)).isEmpty();
+    assertThat(TestStream.listDigests(standby, TestStream.STANDBY_ID))
+        .isEqualTo(TestStream.listDigests(stream.source, TestShard.BUCKET_ID));
+  }
+
+  @Test
   void recoversVersionsBelowTheLaterOnes() {
     stream.changeSettings(
         settings -> settings.setVersioning(VersioningState.VERSIONING_STATE_ENABLED));

@@ -16,12 +16,15 @@ import io.homeward.protocol.index.CopyState;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
 import io.homeward.protocol.index.SetBucketSettings;
+import io.homeward.shard.client.ExtentCatalogClient;
 import io.homeward.shard.client.standby.ByteGapFinder;
 import io.homeward.shard.client.standby.DanglingKeySearch;
+import io.homeward.shard.client.standby.ObsoleteSources;
 import io.homeward.shard.client.standby.StandbyComparison;
 import io.homeward.shard.client.standby.StandbyInspector;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends the requests of the map's leader through a router. */
@@ -105,6 +108,13 @@ record RoutedShardControl(IndexRouter router) implements ShardControl {
                       router.getScheduler(), new DanglingKeySearch(router, copy)::findGap)
                   : completedFuture(Optional.empty());
             });
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> findObsoleteSource(Bucket primary) {
+    var catalog = new ExtentCatalogClient(router, router.getClusterView(), new SplittableRandom());
+    return Futures.startOn(
+        router.getScheduler(), new ObsoleteSources(router, catalog, primary)::findGap);
   }
 
   private CompletableFuture<Void> submit(int shardId, Command.Builder command) {

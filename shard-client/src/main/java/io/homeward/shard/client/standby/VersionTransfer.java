@@ -65,16 +65,25 @@ public final class VersionTransfer {
    * Returns the skipped {@code versions}. Those that the source no longer has are not among them.
    */
   public CompletableFuture<Set<VersionRange>> transferVersions(List<VersionRange> versions) {
+    return exportVersions(versions, this::sendUpdates);
+  }
+
+  /** Like {@link #transferVersions}, but passes each page to {@code sink} instead of the target. */
+  CompletableFuture<Set<VersionRange>> exportVersions(
+      List<VersionRange> versions, Function<List<KeyUpdate>, CompletableFuture<?>> sink) {
     return Futures.collectAll(
             VersionQueries.groupByShard(router, source, versions, VersionRange::getKey)
                 .entrySet()
                 .stream()
-                .map(group -> transferPages(group.getKey(), group.getValue()))
+                .map(group -> transferPages(group.getKey(), group.getValue(), sink))
                 .toList())
         .thenApply(_ -> skippedVersions);
   }
 
-  private CompletableFuture<Void> transferPages(int sourceShardId, List<VersionRange> ranges) {
+  private CompletableFuture<Void> transferPages(
+      int sourceShardId,
+      List<VersionRange> ranges,
+      Function<List<KeyUpdate>, CompletableFuture<?>> sink) {
     if (ranges.isEmpty()) {
       return completedFuture(null);
     }
@@ -86,7 +95,7 @@ public final class VersionTransfer {
         .thenCompose(
             page ->
                 selectReadable(page.getUpdatesList())
-                    .thenCompose(this::sendUpdates)
+                    .thenCompose(sink::apply)
                     .thenCompose(
                         _ ->
                             transferPages(
@@ -96,17 +105,35 @@ public final class VersionTransfer {
                                         range ->
                                             !skippedVersions.contains(
                                                 createRange(range.getKey(), range.getVersion())))
-                                    .toList())));
+                                    .toList(),
+                                sink)));
   }
 
-  /** After a failover, the source may itself await bytes from the target's extents. */
-  private CompletableFuture<List<KeyUpdate>> selectReadable(List<KeyUpdate> updates) {
+  /** Returns the fragments that overlap lost bytes or a released range, or have no extent. */
+  public static CompletableFuture<Set<Fragment>> findDamagedFragments(
+      ExtentCatalogClient catalog, List<Fragment> fragments) {
+    return catalog
+        .findLostBytes(fragments.stream().map(Fragment::getExtentId).toList())
+        .thenCombine(
+            catalog.findDeadFragments(fragments),
+            (lost, dead) ->
+                fragments.stream()
+                    .filter(each -> lost.overlaps(each) || dead.contains(each))
+                    .collect(Collectors.toSet()));
+  }
+
+  /** Matches the fragments in the extents of {@code source}'s home. */
+  static Predicate<Fragment> createHomeFilter(IndexRouter router, Bucket source) {
     Set<Integer> homeShardIds =
         router.getClusterView().getSnapshot().getShards(source.getHomeRegion()).stream()
             .map(Shard::getId)
             .collect(Collectors.toSet());
-    Predicate<Fragment> isAtHome =
-        fragment -> homeShardIds.contains(ExtentIds.getShardId(fragment.getExtentId()));
+    return fragment -> homeShardIds.contains(ExtentIds.getShardId(fragment.getExtentId()));
+  }
+
+  /** After a failover, the source may itself await bytes from the target's extents. */
+  private CompletableFuture<List<KeyUpdate>> selectReadable(List<KeyUpdate> updates) {
+    Predicate<Fragment> isAtHome = createHomeFilter(router, source);
     return catalog
         .findLostBytes(
             updates.stream()
@@ -134,7 +161,7 @@ public final class VersionTransfer {
             });
   }
 
-  private CompletableFuture<?> sendUpdates(List<KeyUpdate> updates) {
+  CompletableFuture<?> sendUpdates(List<KeyUpdate> updates) {
     return Futures.collectAll(
         VersionQueries.groupByShard(router, target, updates, KeyUpdate::getKey).entrySet().stream()
             .map(
@@ -154,7 +181,7 @@ public final class VersionTransfer {
             .toList());
   }
 
-  private static List<Fragment> listFragments(KeyUpdate update) {
+  static List<Fragment> listFragments(KeyUpdate update) {
     VersionCopy copy = update.getVersions(0);
     List<Fragment> fragments =
         new ArrayList<>(parseRow(ObjectRow.parser(), copy.getRow()).getFragmentsList());

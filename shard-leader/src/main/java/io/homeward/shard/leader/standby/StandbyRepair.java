@@ -60,6 +60,7 @@ public final class StandbyRepair implements Cancellable {
   private final ExtentCatalogClient catalog;
   private final ReplicatedGroup<Command, CommandResult> group;
   private final MapDrivenTask task;
+  private final Cancellable redirection;
 
   /** As of the last check of the home's lost extents. */
   private Map<Long, Long> attachmentsByStandbyId = Map.of();
@@ -85,6 +86,7 @@ public final class StandbyRepair implements Cancellable {
     router = loop.router();
     catalog = loop.createCatalogClient();
     task = new MapDrivenTask(router, PAGE_INTERVAL, this::runStep);
+    redirection = SourceRedirection.start(homeRegion, loop, group);
   }
 
   public static StandbyRepair start(
@@ -102,6 +104,7 @@ public final class StandbyRepair implements Cancellable {
   @Override
   public void cancel() {
     task.cancel();
+    redirection.cancel();
   }
 
   /** Returns whether this home has a standby that follows a primary. */
@@ -234,8 +237,8 @@ public final class StandbyRepair implements Cancellable {
         page.versions().stream()
             .filter(version -> version.key().getBucketId() == standby.getId())
             .toList();
-    return findDamagedFragments(
-            versions.stream().flatMap(version -> version.fragments().stream()).toList())
+    return VersionTransfer.findDamagedFragments(
+            catalog, versions.stream().flatMap(version -> version.fragments().stream()).toList())
         .thenCompose(
             damaged -> {
               List<VersionRange> ranges =
@@ -273,16 +276,5 @@ public final class StandbyRepair implements Cancellable {
                 scheduleRescan();
               }
             });
-  }
-
-  private CompletableFuture<Set<Fragment>> findDamagedFragments(List<Fragment> fragments) {
-    return catalog
-        .findLostBytes(fragments.stream().map(Fragment::getExtentId).toList())
-        .thenCombine(
-            catalog.findDeadFragments(fragments),
-            (lost, dead) ->
-                fragments.stream()
-                    .filter(each -> lost.overlaps(each) || dead.contains(each))
-                    .collect(Collectors.toSet()));
   }
 }
