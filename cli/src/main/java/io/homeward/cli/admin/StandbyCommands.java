@@ -66,8 +66,8 @@ final class StandbyCommands {
       Long byteCount = status.primaryAwaitedBytes();
       if (byteCount != null && byteCount > 0) {
         output.println(
-            "Bucket %s still reads %s from %s."
-                .formatted(status.bucket(), TextTable.formatSize(byteCount), status.standby()));
+            "Bucket %s has yet to copy %s that it took over in a failover."
+                .formatted(status.bucket(), TextTable.formatSize(byteCount)));
       }
     }
   }

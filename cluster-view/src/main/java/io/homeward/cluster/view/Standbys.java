@@ -64,13 +64,14 @@ public final class Standbys {
 
   /** Returns whether a bucket or its standby may await bytes from its copy in {@code region}. */
   public static boolean isSourceRegion(ClusterSnapshot snapshot, String region) {
-    return snapshot.getBuckets().stream()
-        .filter(Standbys::hasStandby)
-        .anyMatch(
-            bucket ->
-                bucket.getHomeRegion().equals(region)
-                    || (isPromoted(bucket)
-                        && bucket.getSettings().getStandby().getHomeRegion().equals(region)));
+    return streamUnpurgedSources(snapshot).anyMatch(each -> each.getHomeRegion().equals(region))
+        || snapshot.getBuckets().stream()
+            .filter(Standbys::hasStandby)
+            .anyMatch(
+                bucket ->
+                    bucket.getHomeRegion().equals(region)
+                        || (isPromoted(bucket)
+                            && bucket.getSettings().getStandby().getHomeRegion().equals(region)));
   }
 
   /** Returns the standbys in {@code region}, and its buckets that may still await bytes. */
@@ -82,8 +83,21 @@ public final class Standbys {
         .filter(
             copy ->
                 copy.getSettings().getIsStandby()
-                    || (isPromoted(copy) && (hasStandby(copy) || hasLostHome)))
+                    || (isPromoted(copy)
+                        && (hasStandby(copy)
+                            || hasLostHome
+                            || streamUnpurgedSources(snapshot)
+                                .anyMatch(each -> isFormerCopy(each, copy)))))
         .toList();
+  }
+
+  /**
+   * Returns the copies that were removed although their bucket may have awaited bytes. Those that
+   * are pending in other regions stay readable while the copy's home is down.
+   */
+  public static Stream<DeletedBucket> streamUnpurgedSources(ClusterSnapshot snapshot) {
+    return snapshot.getMap().getDeletedBucketsList().stream()
+        .filter(removed -> removed.getIsLossAccepted() && !removed.getIsPurged());
   }
 
   /**

@@ -4,12 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.homeward.cluster.view.ClusterHealth;
 import io.homeward.cluster.view.ClusterSnapshot;
+import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Futures;
+import io.homeward.protocol.cluster.Shard;
 import io.homeward.protocol.index.AwaitedRow;
+import io.homeward.protocol.storage.Fragment;
 import io.homeward.rpc.RpcClient;
 import io.homeward.shard.client.ShardRouter;
 import io.homeward.shard.client.standby.FragmentCopies.Availability;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -30,12 +34,14 @@ public final class AwaitedScan {
 
   private final ShardRouter router;
   private final ClusterSnapshot snapshot;
+  private final ClusterHealth health;
   private final FragmentLocator locator;
 
   public AwaitedScan(
       RpcClient rpc, ShardRouter router, ClusterSnapshot snapshot, ClusterHealth health) {
     this.router = router;
     this.snapshot = snapshot;
+    this.health = health;
     locator = new FragmentLocator(rpc, router, snapshot, health);
   }
 
@@ -119,23 +125,37 @@ public final class AwaitedScan {
     return locator
         .locateFragments(
             rows.stream()
-                .filter(row -> !queue.isSourceReleased(snapshot, row))
+                .filter(row -> !queue.isSourceReleased(snapshot, row) || isPurgeDelayed(row))
                 .flatMap(row -> row.getFragmentsList().stream())
                 .toList())
-        .thenApply(
-            copies ->
-                rows.stream()
-                    .map(
-                        row ->
-                            new AwaitedCopies(
-                                queue,
-                                row,
-                                row.getFragmentsList().stream()
-                                    .map(
-                                        fragment ->
-                                            copies.computeIfAbsent(
-                                                fragment, FragmentCopies::createLost))
-                                    .toList()))
-                    .toList());
+        .thenApply(copies -> rows.stream().map(row -> describeRow(queue, row, copies)).toList());
+  }
+
+  /** A removed copy's home purges it when it returns, so what is unreadable now is lost. */
+  private AwaitedCopies describeRow(
+      AwaitedQueue queue, AwaitedRow row, Map<Fragment, FragmentCopies> copiesByFragment) {
+    boolean isReleased = queue.isSourceReleased(snapshot, row);
+    return new AwaitedCopies(
+        queue,
+        row,
+        row.getFragmentsList().stream()
+            .map(
+                fragment ->
+                    Optional.ofNullable(copiesByFragment.get(fragment))
+                        .filter(each -> !isReleased || each.availability() == Availability.READABLE)
+                        .orElseGet(() -> FragmentCopies.createLost(fragment)))
+            .toList());
+  }
+
+  private boolean isPurgeDelayed(AwaitedRow row) {
+    return snapshot
+        .findShard(AwaitedQueue.getSourceShardId(row))
+        .map(Shard::getHomeRegion)
+        .filter(region -> !health.isRegionReachable(region))
+        .filter(
+            region ->
+                Standbys.streamUnpurgedSources(snapshot)
+                    .anyMatch(removed -> removed.getHomeRegion().equals(region)))
+        .isPresent();
   }
 }
