@@ -62,6 +62,11 @@ final class LostHomeCleanup {
     }
   }
 
+  /** Counts this node's replicas of all lost shards. */
+  CompletableFuture<Long> countReplicas() {
+    return replicas.countReplicas(view.getSnapshot(), nodeId);
+  }
+
   /** Returns whether a bucket may need this extent of a lost shard, so that a repair is useful. */
   boolean mayBeAwaited(long extentId) {
     ClusterSnapshot snapshot = view.getSnapshot();

@@ -44,6 +44,25 @@ record LostShardReplicas(RpcClient rpc) {
                     .toList());
   }
 
+  CompletableFuture<Long> countReplicas(ClusterSnapshot snapshot, int nodeId) {
+    return Futures.collectAll(
+            snapshot.getLostShards().stream()
+                .map(
+                    shard ->
+                        listFirstKeys(nodeId, shard.getId())
+                            .thenCompose(keys -> countKeysFrom(nodeId, keys)))
+                .toList())
+        .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum());
+  }
+
+  private CompletableFuture<Long> countKeysFrom(int nodeId, List<ReplicaKey> keys) {
+    return keys.isEmpty()
+        ? CompletableFuture.completedFuture(0L)
+        : listKeysAfter(nodeId, keys.getLast())
+            .thenCompose(laterKeys -> countKeysFrom(nodeId, laterKeys))
+            .thenApply(count -> count + keys.size());
+  }
+
   /** Returns those of {@code nodes} that hold such a replica or do not answer. Never fails. */
   CompletableFuture<Set<Node>> findPossibleHolders(ClusterSnapshot snapshot, List<Node> nodes) {
     Set<Node> holders = new HashSet<>();

@@ -141,7 +141,14 @@ public final class ReplicationService implements AutoCloseable {
                             .setStaleFileCount(stale.fileCount())
                             .setProgress(stale.byteCount()),
                     scheduler)
-            : CompletableFuture.completedFuture(inventory.requestComparisons(age));
+            : lostHomeCleanup
+                .countReplicas()
+                .thenApply(
+                    count -> {
+                      EraseReplicasResponse.Builder response = inventory.requestComparisons(age);
+                      return response.setUncatalogedReplicaCount(
+                          response.getUncatalogedReplicaCount() + count);
+                    });
     return progress.thenApply(
         response -> {
           if (storage.hasUnreadableJournalFiles()) {

@@ -1,20 +1,31 @@
 package io.homeward.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.cluster.view.Standbys;
+import io.homeward.operations.api.Erasure;
+import io.homeward.operations.erase.ErasureRun;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.RegionState;
+import io.homeward.protocol.erasure.EraseReplicasRequest;
+import io.homeward.protocol.erasure.EraseReplicasResponse;
 import io.homeward.protocol.index.ShardRequest;
+import io.homeward.protocol.storage.AppendRequest;
 import io.homeward.protocol.storage.ExtentLocation;
 import io.homeward.protocol.storage.Fragment;
+import io.homeward.protocol.storage.Replica;
 import io.homeward.relocation.ReplicationAdmin;
 import io.homeward.relocation.ReplicationStatus;
+import io.homeward.rpc.CallOptions;
+import io.homeward.rpc.RpcClient;
+import io.homeward.rpc.TrafficClass;
 import io.homeward.shard.api.BucketRef;
 import io.homeward.shard.api.ExtentIds;
+import io.homeward.shard.api.ExtentMethods;
 import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.api.IndexMethods;
 import io.homeward.shard.api.KeyHash;
@@ -36,6 +47,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +61,7 @@ class AwaitedBytesSimulationTest {
 
   private final SimulatedCluster cluster = SimulatedCluster.createThreeHomes(FeatureVersion.LATEST);
   private final StandbyOperator operator = new StandbyOperator(cluster, TestMaps.BUCKET_NAME);
+  private final Predicate<Message> linkRule = this::isReadAcrossLink;
 
   @BeforeEach
   void writeUnderBacklog() {
@@ -57,7 +70,7 @@ class AwaitedBytesSimulationTest {
     operator.waitForCatchUp();
     cluster.invariants.standbys.forgetStandbys();
     cluster.invariants.isBucketMoving = true;
-    cluster.dropRules.add(this::isReadAcrossLink);
+    cluster.dropRules.add(linkRule);
     await(operator.putObject("sin", "only at home"));
     await(operator.putObject("usw", "nearby"));
     cluster.timeline.runFor(Duration.ofSeconds(2));
@@ -109,6 +122,63 @@ class AwaitedBytesSimulationTest {
     cluster.timeline.runFor(Duration.ofSeconds(10));
 
     waitForAwaitedBytes(Standbys.getStandby(operator.getPrimary()), OBJECT_SIZE);
+  }
+
+  @Test
+  void redirectsANewStandbyToTheBytesThatItsPrimaryHasCopiedSince() {
+    seedStandbyBeforeThePrimaryHasCopied();
+
+    waitForAwaitedBytes(Standbys.getStandby(operator.getPrimary()), OBJECT_SIZE);
+
+    // An object that both copies lack does not prevent the failover.
+    await(operator.failOver("usw"));
+    await(operator.readObject("usw", "nearby"));
+  }
+
+  @Test
+  void refusesAPlannedFailoverUntilTheStandbyIsRedirected() {
+    cluster.dropRules.add(
+        message ->
+            message.body() instanceof ShardRequest request
+                && request.getQuery().getStandby().hasExportVersions()
+                && cluster.getRegion(message.sourceNodeId()).equals("usw"));
+    seedStandbyBeforeThePrimaryHasCopied();
+
+    assertThatThrownBy(() -> await(operator.failOver("fra")))
+        .hasStackTraceContaining("it awaits key=nearby from a former copy");
+  }
+
+  @Test
+  void copiesNearbyBytesOfARemovedCopyWhileItsHomeIsDown() {
+    await(operator.failOver("fra"));
+    destroyRegion("sin");
+    cluster.invariants.unprotectExtents("sin");
+    removeFormerCopy();
+    cluster.timeline.runFor(Duration.ofSeconds(10));
+
+    assertThat(assessRows())
+        .isEqualTo(Map.of("nearby", Availability.READABLE, "only at home", Availability.LOST));
+    await(operator.readObject("usw", "nearby"));
+    cluster.dropRules.clear();
+    waitForAwaitedBytes(operator.getPrimary(), OBJECT_SIZE);
+  }
+
+  @Test
+  void erasureNamesTheNodesThatKeepARemovedHomesReplicas() {
+    await(operator.failOver("fra"));
+    destroyRegion("sin");
+    removeHome();
+    removeFormerCopy();
+    List<String> holderNames =
+        cluster.listNodes("usw").stream()
+            .filter(node -> findNearbyCopies().possibleNodeIds().contains(node.self.getId()))
+            .map(node -> node.self.getName())
+            .toList();
+
+    assertThat(eraseAndListHolders()).isNotEmpty().hasSameElementsAs(holderNames);
+
+    cluster.dropRules.clear();
+    assertThat(eraseAndListHolders()).isEmpty();
   }
 
   @Test
@@ -293,6 +363,7 @@ class AwaitedBytesSimulationTest {
 
     assertThat(assessRows()).containsEntry("later", Availability.READABLE);
     assertThat(listKeys(getAdmin().findRowsAwaitingNodes(listNodeIds("usw")))).contains("later");
+    assertThat(countUncatalogedReplicas("usw")).isPositive();
     cluster.dropRules.clear();
     cluster.waitUntil("the copy", () -> !assessRows().containsKey("later"));
   }
@@ -328,6 +399,56 @@ class AwaitedBytesSimulationTest {
     cluster.waitUntil("the copy", () -> !assessRows().containsKey(key));
     operator.adoptVersionsOfPrimary();
     await(operator.readObject("fra", key));
+  }
+
+  /** Leaves a standby in usw that has missed the removed home's replicas, which are gone. */
+  private void seedStandbyBeforeThePrimaryHasCopied() {
+    await(operator.failOver("fra"));
+    destroyRegion("sin");
+    removeHome();
+    removeFormerCopy();
+    ExtentLocation extent = findNearbyCopies().location().orElseThrow();
+    Predicate<Message> appendRule =
+        message ->
+            message.body() instanceof AppendRequest
+                && cluster.getRegion(message.targetNodeId()).equals("usw");
+    cluster.dropRules.add(appendRule);
+    await(operator.addStandby("usw"));
+    cluster.invariants.standbys.forgetStandbys();
+    waitForAwaitedBytes(Standbys.getStandby(operator.getPrimary()), 2 * OBJECT_SIZE);
+    cluster.dropRules.remove(linkRule);
+    waitForAwaitedBytes(operator.getPrimary(), OBJECT_SIZE);
+    var storage = new StorageClient(operator.getProcess("usw").rpc());
+    for (Replica replica : extent.getPlacement().getReplicasList()) {
+      cluster.damagedNodeIds.add(replica.getNodeId());
+      await(
+          storage.deleteReplicas(
+              replica.getNodeId(),
+              List.of(Placements.createKey(extent.getExtentId(), replica.getReplicaId()))));
+    }
+    // A transfer that has read the bytes already fails meanwhile.
+    cluster.timeline.runFor(Duration.ofMinutes(1));
+    cluster.dropRules.remove(appendRule);
+  }
+
+  private List<String> eraseAndListHolders() {
+    SimulatedNode.NodeProcess process = operator.getProcess("fra");
+    return await(new ErasureRun(process.rpc(), process.router(), "erasure").eraseAll())
+        .unreached()
+        .stream()
+        .filter(each -> each.reason().contains("replicas of a removed home"))
+        .map(Erasure.Unreached::name)
+        .toList();
+  }
+
+  private long countUncatalogedReplicas(String region) {
+    var request = EraseReplicasRequest.newBuilder().setAgeMillis(60_000).build();
+    var options = new CallOptions(TrafficClass.CONTROL, Duration.ofSeconds(5));
+    RpcClient rpc = operator.getProcess("fra").rpc();
+    return listNodeIds(region).stream()
+        .map(nodeId -> await(rpc.call(nodeId, ExtentMethods.ERASE_REPLICAS, request, options)))
+        .mapToLong(EraseReplicasResponse::getUncatalogedReplicaCount)
+        .sum();
   }
 
   private String writeKeyOutsideItsExtentsShard() {

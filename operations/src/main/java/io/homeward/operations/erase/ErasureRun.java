@@ -17,9 +17,11 @@ import io.homeward.shard.client.standby.StandbyInspector;
 import io.homeward.shard.client.standby.StandbyReport;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -177,8 +179,24 @@ public final class ErasureRun {
             : state);
   }
 
+  /**
+   * Only its seal tells the shard which of an extent's bytes belong to hedged, repeated or
+   * abandoned appends. A gateway's preallocated extents have no replicas yet, and may stay open
+   * forever.
+   */
+  private CompletableFuture<Void> awaitSeals() {
+    String step = "Waiting for open plaintext extents";
+    Set<Long> writtenIds = new HashSet<>();
+    return runOnShards(step, shard -> shard.pollSeals(Set.of()))
+        .thenApply(_ -> shards.stream().flatMap(shard -> shard.getOpenExtents().stream()).toList())
+        .thenCompose(
+            extents -> runOnNodes(step, node -> node.findWrittenExtents(extents, writtenIds)))
+        .thenCompose(_ -> runOnShards(step, shard -> shard.pollSeals(writtenIds)));
+  }
+
   private CompletableFuture<Void> erasePlaintext() {
-    return runOnShards("Waiting for queued releases", ShardErasure::pollReleases)
+    return awaitSeals()
+        .thenCompose(_ -> runOnShards("Waiting for queued releases", ShardErasure::pollReleases))
         .thenCompose(_ -> runOnShards("Finding plaintext extents", ShardErasure::scheduleRewrites))
         .thenCompose(_ -> runOnShards("Rewriting plaintext extents", ShardErasure::pollRewrites))
         .thenApply(_ -> scheduler.getNanoTime())

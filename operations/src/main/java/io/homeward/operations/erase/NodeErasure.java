@@ -13,15 +13,21 @@ import io.homeward.protocol.erasure.EraseIndexFilesResponse;
 import io.homeward.protocol.erasure.EraseReplicasRequest;
 import io.homeward.protocol.erasure.EraseReplicasResponse;
 import io.homeward.protocol.erasure.ReplicaErasure;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.storage.InspectReplicasRequest;
 import io.homeward.rpc.CallOptions;
 import io.homeward.rpc.RpcClient;
 import io.homeward.rpc.RpcServer;
 import io.homeward.rpc.TrafficClass;
 import io.homeward.shard.api.ExtentMethods;
+import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.api.IndexMethods;
+import io.homeward.storage.Placements;
+import io.homeward.storage.StorageMethods;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -100,6 +106,28 @@ public final class NodeErasure {
         .thenApply(_ -> State.DONE);
   }
 
+  /** Adds those of {@code extents} to {@code writtenIds} of which the node stores bytes. */
+  CompletableFuture<State> findWrittenExtents(List<ExtentRow> extents, Set<Long> writtenIds) {
+    var request = InspectReplicasRequest.newBuilder();
+    for (ExtentRow row : extents) {
+      ExtentRows.getPlacement(row).getReplicasList().stream()
+          .filter(replica -> replica.getNodeId() == node.getId())
+          .map(replica -> Placements.createKey(ExtentRows.getId(row), replica.getReplicaId()))
+          .forEach(request::addKeys);
+    }
+    if (request.getKeysCount() == 0) {
+      return CompletableFuture.completedFuture(State.DONE);
+    }
+    return rpc.call(node.getId(), StorageMethods.INSPECT, request.build(), OPTIONS)
+        .thenApply(
+            response -> {
+              response
+                  .getReplicasList()
+                  .forEach(each -> writtenIds.add(each.getKey().getExtentId()));
+              return State.DONE;
+            });
+  }
+
   /** Is done once the node has deleted the replicas that were retired before {@code sinceNanos}. */
   CompletableFuture<State> deleteReplicas(long sinceNanos) {
     return callStorage(sinceNanos, EraseReplicasRequest.newBuilder());
@@ -131,6 +159,12 @@ public final class NodeErasure {
           "it cannot compare its replicas with %d shards"
               .formatted(response.getUncheckedShardCount()),
           response);
+    }
+    if (response.getUncatalogedReplicaCount() > 0) {
+      return State.createWaiting(
+          "it keeps %d replicas of a removed home or of lost commits, which a bucket may need but no shard can rewrite"
+              .formatted(response.getUncatalogedReplicaCount()),
+          response.getUncatalogedReplicaCount());
     }
     return response.getStaleFileCount() == 0
         ? State.DONE

@@ -11,10 +11,14 @@ import io.homeward.protocol.erasure.PlaintextErasure;
 import io.homeward.protocol.erasure.PlaintextErasureResult;
 import io.homeward.protocol.extents.CatalogRequest;
 import io.homeward.protocol.extents.CatalogResponse;
+import io.homeward.protocol.extents.ExtentRow;
+import io.homeward.protocol.extents.GetStatistics;
 import io.homeward.protocol.index.Query;
 import io.homeward.protocol.index.QueryResult;
+import io.homeward.shard.api.ExtentRows;
 import io.homeward.shard.client.routing.IndexRouter;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -24,6 +28,7 @@ final class ShardErasure {
   private final int shardId;
   private final List<Long> deletedBucketIds;
   private ErasureResult backlog = ErasureResult.getDefaultInstance();
+  private List<ExtentRow> openExtents = List.of();
   private long dueMillis;
   private long rewrittenExtentCount;
 
@@ -53,6 +58,11 @@ final class ShardErasure {
     return rewrittenExtentCount;
   }
 
+  /** Returns the plaintext extents that were open at the last call. */
+  List<ExtentRow> getOpenExtents() {
+    return openExtents;
+  }
+
   void startStep() {
     cursor = 0;
   }
@@ -68,6 +78,26 @@ final class ShardErasure {
   CompletableFuture<State> expireUploads() {
     return runQuery(ErasureQuery.newBuilder().setStartUploadNumber(cursor))
         .thenApply(result -> continueScan(result.getNextNumber()));
+  }
+
+  /** Is done once none of {@code extentIds} is open. */
+  CompletableFuture<State> pollSeals(Set<Long> extentIds) {
+    var request = CatalogRequest.newBuilder().setGetStatistics(GetStatistics.getDefaultInstance());
+    return router
+        .callCatalog(shardId, request.build())
+        .thenApply(
+            response -> {
+              openExtents =
+                  response.getStatistics().getOpenExtentsList().stream()
+                      .filter(row -> !row.getIsEncrypted())
+                      .toList();
+              long count =
+                  openExtents.stream().map(ExtentRows::getId).filter(extentIds::contains).count();
+              return count == 0
+                  ? State.DONE
+                  : State.createWaiting(
+                      "%d plaintext extents are still open".formatted(count), count);
+            });
   }
 
   CompletableFuture<State> scheduleRewrites() {

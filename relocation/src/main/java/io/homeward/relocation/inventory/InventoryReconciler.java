@@ -67,6 +67,9 @@ public final class InventoryReconciler {
     long referenceCount;
     boolean isRunning;
 
+    /** The retired replicas that the last successful comparison has not deleted. */
+    long keptReplicaCount;
+
     /** When the last successful comparison began, or null. */
     @Nullable Long checkedNanos;
 
@@ -147,11 +150,15 @@ public final class InventoryReconciler {
     }
   }
 
-  /** Hastens the comparisons with the shards that have had none within {@code age}. */
+  /**
+   * Hastens the comparisons with the shards that have had none within {@code age}, or of which this
+   * node keeps retired replicas.
+   */
   public EraseReplicasResponse.Builder requestComparisons(Duration age) {
     long nowNanos = scheduler.getNanoTime();
     int uncheckedCount = 0;
     long referenceCount = 0;
+    long keptReplicaCount = 0;
     for (Shard shard : view.getSnapshot().getShards()) {
       ShardSchedule schedule =
           schedulesByShardId.computeIfAbsent(shard.getId(), _ -> new ShardSchedule(nowNanos));
@@ -159,10 +166,14 @@ public final class InventoryReconciler {
         schedule.dueNanos = nowNanos;
         uncheckedCount++;
         referenceCount += schedule.referenceCount;
+      } else if (schedule.keptReplicaCount > 0) {
+        schedule.dueNanos = nowNanos;
+        keptReplicaCount += schedule.keptReplicaCount;
       }
     }
     return EraseReplicasResponse.newBuilder()
         .setUncheckedShardCount(uncheckedCount)
+        .setUncatalogedReplicaCount(keptReplicaCount)
         .setProgress(referenceCount);
   }
 
@@ -170,6 +181,7 @@ public final class InventoryReconciler {
     long startNanos = scheduler.getNanoTime();
     schedule.isRunning = true;
     schedule.referenceCount = 0;
+    Set<ReplicaKey> keptKeys = new HashSet<>();
     var awaited = new AwaitedReplicas(router, catalog, view.getSnapshot(), shardId);
     new ReplicaComparison(storage, router, nodeId, shardId, /* verifiesBlocks= */ false)
         .run(
@@ -178,7 +190,14 @@ public final class InventoryReconciler {
               findings.pendingPlacements().forEach(pendingPlacements::refreshRecord);
               return listNeededKeys(findings.unresolvedKeys())
                   .thenCombine(awaited.selectKeys(findings.unresolvedKeys()), Sets::union)
-                  .thenCompose(neededKeys -> applyFindings(findings, neededKeys));
+                  .thenCompose(
+                      neededKeys -> {
+                        findings.retired().stream()
+                            .map(ReplicaInfo::getKey)
+                            .filter(neededKeys::contains)
+                            .forEach(keptKeys::add);
+                        return applyFindings(findings, neededKeys);
+                      });
             })
         .whenComplete(
             (_, failure) -> {
@@ -186,6 +205,7 @@ public final class InventoryReconciler {
               if (failure == null) {
                 checkedShardIds.add(shardId);
                 schedule.checkedNanos = startNanos;
+                schedule.keptReplicaCount = keptKeys.size();
                 scheduleNext(schedule);
               } else {
                 UnexpectedFailures.report(failure);

@@ -41,11 +41,15 @@ public record PlaintextEraser(LeaderEnvironment environment, CatalogLog log, Str
     return row.getLastDropAfterMillis() > 0 || row.getCompactAtMillis() > 0;
   }
 
-  /** The discarded tail of a pending extent is not recorded, since the copy home omits it. */
+  /**
+   * The discarded tail of a pending extent is not recorded, since the copy home omits it. Nor is
+   * that of an empty extent, whose row is about to be deleted.
+   */
   private boolean storesDueBytes(CatalogReader catalog, ExtentRow row, long dueMillis) {
     boolean isPending =
         ExtentRows.hasReadableBytes(row) && !ExtentRows.getRegion(row).equals(homeRegion);
-    return (isPending && row.getSealedAtMillis() <= dueMillis)
+    boolean isEmpty = row.getSealed() && row.getLength() == 0;
+    return ((isPending || isEmpty) && row.getSealedAtMillis() <= dueMillis)
         || (row.getCompactAtMillis() > 0 && row.getCompactAtMillis() <= dueMillis)
         || (storesGarbage(row) && catalog.storesRangeDroppableBy(ExtentRows.getId(row), dueMillis));
   }
