@@ -5,7 +5,9 @@ import { createServer } from "node:http";
 import {
   CreateBucketCommand,
   DeleteBucketCommand,
+  DeleteObjectCommand,
   PutBucketNotificationConfigurationCommand,
+  PutBucketVersioningCommand,
   PutObjectCommand,
 } from "@aws-sdk/client-s3";
 import {
@@ -38,6 +40,17 @@ async function waitForRow(page, selector, pattern) {
     assert.ok(Date.now() < deadline, `None of rows=${JSON.stringify(rows)} matches ${pattern}`);
     await page.waitForTimeout(200);
   }
+}
+
+/** Playwright sends the key only after a challenge, which the page's own headers would suppress. */
+async function fetchAnswer(route) {
+  return (await route.fetch({ headers: {} })).json();
+}
+
+function findRegionFigure(page, region, term) {
+  return page
+    .locator("#regions section", { hasText: new RegExp(`^${region}`) })
+    .locator(`dt:text-is('${term}') + dd`);
 }
 
 async function locateObject(page, bucket, key) {
@@ -84,6 +97,19 @@ async function checkLocate(page) {
   await writer.send(new DeleteBucketCommand({ Bucket: "temporary" }));
   await option.waitFor({ state: "detached" });
   assert.equal(await page.getByLabel("Bucket").inputValue(), "temporary");
+}
+
+async function checkDeleteMarker(page) {
+  const object = { Bucket: "versioned", Key: "deleted" };
+  await writer.send(new CreateBucketCommand(object));
+  await writer.send(
+    new PutBucketVersioningCommand({ ...object, VersioningConfiguration: { Status: "Enabled" } }),
+  );
+  await writer.send(new PutObjectCommand({ ...object, Body: "x" }));
+  await writer.send(new DeleteObjectCommand(object));
+  await locateObject(page, object.Bucket, object.Key);
+  await page.locator("#location .bad").waitFor();
+  assert.match(await page.locator("#location").innerText(), /is a delete marker.*As of .*\d:\d/s);
 }
 
 async function checkLayout(page) {
@@ -144,7 +170,7 @@ async function checkStandby(page) {
     primary_awaited_bytes: 5e3,
   };
   await page.route(/\/api\/status/, async (route) => {
-    const status = await (await route.fetch()).json();
+    const status = await fetchAnswer(route);
     await route.fulfill({ json: { ...status, standbys: [standby] } });
   });
   await waitForRow(
@@ -155,6 +181,51 @@ async function checkStandby(page) {
   standby = { ...standby, state: "UNREACHABLE", byte_lag_s: null, awaited_bytes: null };
   await waitForRow(page, "#standbys", /unreachable.*0\.3 s\s+–\s+–$/s);
   await page.unrouteAll({ behavior: "wait" });
+}
+
+/** Makes every region a home in the answers, one of which is silent. */
+async function checkSilentHome(page) {
+  await page.route(/\/api\/status/, async (route) => {
+    const status = await fetchAnswer(route);
+    for (const region of Object.values(status.regions)) region.is_home = true;
+    Object.assign(status.regions.usw, { pending_bytes: null, min_pending_bytes: 5e6 });
+    await route.fulfill({ json: status });
+  });
+  const buckets = Array.from({ length: 23 }, (_, index) => {
+    const count = index < 11 ? 100 - index : null;
+    return { bucket: `bucket-${index}`, object_count: count, version_count: count, bytes: count };
+  });
+  await page.route(/\/api\/usage/, (route) => route.fulfill({ json: { buckets } }));
+  await page.reload();
+  await findRegionFigure(page, "usw", "Backlog").getByText("≥ 5.0 MB").waitFor();
+  await waitForRow(page, "#usage", /^bucket-11 no answer/);
+  await page.locator("#usage").getByText("and 2 more of unknown size").waitFor();
+  const demoRegions = ["Upload in", "Play from"].map((name) => page.getByLabel(name).inputValue());
+  assert.deepEqual((await Promise.all(demoRegions)).sort(), ["fra", "usw"]);
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+async function checkRevokedKey(browser, url) {
+  const key = JSON.parse(runCommand("key", "create", "--monitoring", "--json"));
+  const page = await openPage(browser, {
+    httpCredentials: { username: key.access_key, password: key.secret_key },
+  });
+  await page.goto(url);
+  await page.getByText("nodes alive").waitFor();
+  const refusal = page.waitForResponse((response) => response.status() === 401);
+  runCommand("key", "revoke", key.access_key);
+  // This header opens the browser's sign-in prompt.
+  assert.equal(await (await refusal).headerValue("WWW-Authenticate"), null);
+  await page.locator("#summary").getByText("Your key is no longer valid").waitFor();
+  await takeScreenshot(page, "revoked.png");
+  const [response] = await Promise.all([
+    page.waitForResponse(`${url}/`),
+    page.getByRole("link", { name: "Sign in again" }).click(),
+  ]);
+  assert.match(await response.headerValue("WWW-Authenticate"), /^Basic/);
+  await page.getByText(/^Send an admin or monitoring key.*Reload this page/s).waitFor();
+  await takeScreenshot(page, "refused.png");
+  await page.close();
 }
 
 async function checkUploadBeforeStatus(page, url) {
@@ -197,7 +268,9 @@ async function checkReloadInPartition(browser, page, url) {
     // A browser asks for another key after this answer.
     assert.equal((await page.request.get(signInUrl)).status(), 401);
     await monitoringPage.goto(signInUrl);
-    await monitoringPage.getByText("nodes alive").waitFor();
+    await monitoringPage.getByText("5 of 15 nodes alive, 10 unknown").waitFor();
+    await monitoringPage.getByText(`This is the view of ${SERVING_NODE}`).waitFor();
+    await takeScreenshot(monitoringPage, "cut-off.png");
   } finally {
     runDevCommand("heal");
   }
@@ -255,11 +328,15 @@ async function checkDemoFailures(page) {
 }
 
 async function checkPausedNode(page) {
-  const disks = page.locator("#regions section", { hasText: /^usw/ }).locator("meter");
-  await disks.waitFor();
+  const disks = findRegionFigure(page, "usw", "Disks");
+  await disks.getByText(/free$/).waitFor();
   runDevCommand("pause", "usw-2");
   try {
-    await disks.waitFor({ state: "detached" });
+    await disks.getByText(/\d.*free on 4 of 5 nodes/).waitFor();
+    await findRegionFigure(page, "usw", "Time until full")
+      .getByText(/\d|not filling/)
+      .waitFor();
+    assert.match(runCommand("status"), /^usw +ACTIVE .*>= \d[^?\n]*$/m);
     const status = await (await page.waitForResponse(/\/api\/status/)).json();
     assert.equal(status.regions.usw.uploaded_bytes, null);
     assert.equal(status.links.find((link) => link.from === "usw").transferred_bytes, null);
@@ -299,15 +376,13 @@ async function checkUnreachableHolder(page) {
 
 /** Replaces the figures of the status with those of a drain, a steady load, and a detour. */
 async function checkDrainTime(page) {
-  const drainTime = page
-    .locator("#regions section", { hasText: /^usw/ })
-    .locator("dt:text-is('Time to drain') + dd");
+  const drainTime = findRegionFigure(page, "usw", "Time to drain");
   const oldBacklog = { pending_bytes: 2e9, copied_bytes: 1.999e9, oldest_pending_seconds: 600 };
   let backlog = oldBacklog;
   let homeLink = {};
   let uploadRate = 0;
   await page.route(/\/api\/status/, async (route) => {
-    const status = await (await route.fetch()).json();
+    const status = await fetchAnswer(route);
     const seconds = performance.now() / 1000;
     Object.assign(status.regions.usw, backlog, {
       uploaded_bytes_by_node: { "usw-1": seconds * uploadRate },
@@ -333,35 +408,23 @@ async function checkDrainTime(page) {
   await page.unrouteAll({ behavior: "wait" });
 }
 
-/** Uploads an object, and returns whether a refresh has shown the progress of its copy. */
-async function observeCopyProgress(page, bandwidth, { mayEndUnseen }) {
-  runDevCommand("link", "usw", "sin", "--bandwidth", bandwidth);
-  let uploadedMillis = Number.POSITIVE_INFINITY;
-  let hasProgress = false;
-  const isConclusive = async (response) => {
+/**
+ * The reads in a worker's window start together and end together, so a copy that fits into the
+ * window shows no progress before its end. This one is four times as large as that window.
+ */
+async function checkCopyProgress(page) {
+  const hasProgress = async (response) => {
     if (!response.url().includes("/api/status")) return false;
     const region = (await response.json()).regions?.usw;
     console.log(`pending_bytes=${region?.pending_bytes} copied_bytes=${region?.copied_bytes}`);
-    hasProgress ||= region?.copied_bytes > 0;
-    const isAfterUpload = response.request().timing().startTime > uploadedMillis;
-    return hasProgress || (mayEndUnseen && isAfterUpload && region?.pending_bytes === 0);
+    return region?.copied_bytes > 0;
   };
-  const upload = async () => {
-    const startMillis = Date.now();
-    await writer.send(new PutObjectCommand({ Bucket, Key: "slow", Body: Buffer.alloc(40e6) }));
-    uploadedMillis = Date.now();
-    console.log(`The upload took ${uploadedMillis - startMillis} ms at bandwidth=${bandwidth}`);
-  };
-  await Promise.all([page.waitForResponse(isConclusive), upload()]);
-  return hasProgress;
-}
-
-/** Reads that start together end together, which can be between two refreshes. */
-async function checkCopyProgress(page) {
+  runDevCommand("link", "usw", "sin", "--bandwidth", "10Mbps");
   try {
-    if (!(await observeCopyProgress(page, "20Mbps", { mayEndUnseen: true }))) {
-      assert.ok(await observeCopyProgress(page, "4Mbps", { mayEndUnseen: false }));
-    }
+    await Promise.all([
+      page.waitForResponse(hasProgress),
+      writer.send(new PutObjectCommand({ Bucket, Key: "slow", Body: Buffer.alloc(128e6) })),
+    ]);
   } finally {
     runDevCommand("link", "usw", "sin", "--bandwidth", "1Gbps");
   }
@@ -371,7 +434,7 @@ async function checkServingNodeDown(page) {
   await page.locator("#nodes .good").first().waitFor();
   runDevCommand("kill", SERVING_NODE);
   try {
-    await page.getByText("These figures are outdated").waitFor();
+    await page.getByText(/These figures are outdated: The node at .* is down/).waitFor();
     assert.equal(await page.locator("#nodes .good").count(), 0);
     await takeScreenshot(page, "outdated.png");
   } finally {
@@ -397,10 +460,12 @@ try {
   await Promise.all([
     checkUsageAndEvents(page, async () => {
       await checkLocate(page);
+      await checkDeleteMarker(page);
       await checkLayout(page);
       await checkDoubleClickAtPhoneWidth(page);
     }),
-    ...[checkStandby, checkDrainTime].map(async (runCheck) => {
+    checkRevokedKey(browser, url),
+    ...[checkStandby, checkDrainTime, checkSilentHome].map(async (runCheck) => {
       const otherPage = await openAdminPage();
       await otherPage.goto(url);
       await runCheck(otherPage);

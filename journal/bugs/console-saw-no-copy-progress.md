@@ -14,8 +14,10 @@ their bytes then leave `pending_bytes`. The page refreshes every 2 s plus the st
 
 Which of the two hit CI was not recorded.
 
-**Fix.** If the object is home before a refresh has shown progress, the test repeats the upload behind 4 Mbps. That attempt must show progress, and a stall still fails both.
-It thus accepts a first attempt that had all bytes pending and showed no progress, which the third row shows to be correct behavior.
+**First fix.** If the object was home before a refresh had shown progress, the test repeated the upload behind 4 Mbps. That weakened the check and left its cause: most of the 40 MB fit into one window.
+
+**Fix.** The test has one attempt again. It uploads 128 MB, four times the largest window seen, so the copy is partly done from the end of its first window until its own end. The link has 10 Mbps,
+less than the slow upload of the second row, so a stream's rounds grow. The check ends at the first progress.
 
 **Not built.** A sender could finish its oldest responses first. That would smooth the console's figure for one window after a slowdown, but would move the whole rate from connection to connection,
 which only real links can test.

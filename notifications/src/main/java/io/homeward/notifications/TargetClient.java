@@ -1,9 +1,9 @@
 package io.homeward.notifications;
 
 import com.google.common.base.Ascii;
+import io.homeward.common.FailureMessages;
 import io.homeward.shard.api.EventPublisher.Event;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -15,8 +15,7 @@ interface TargetClient extends AutoCloseable {
 
   /** A message may quote a response of any size. */
   static String describeCause(Throwable cause) {
-    return Ascii.truncate(
-        Objects.requireNonNullElse(cause.getMessage(), cause.toString()), 300, "...");
+    return Ascii.truncate(FailureMessages.describeFailure(cause), 300, "...");
   }
 
   /** The future always completes, also if the client is closed meanwhile. */

@@ -61,11 +61,18 @@ final class ObjectLocator {
 
   private ObjectLocation locateInBucket(ObjectName name, ClusterSnapshot snapshot, Bucket bucket) {
     var bucketRef = new BucketRef(bucket.getId(), bucket.getHomeRegion(), snapshot.getVersion());
-    var request = LookupRequest.newBuilder().setKey(name.key()).setIncludeFragments(true);
+    var request =
+        LookupRequest.newBuilder()
+            .setKey(name.key())
+            .setIncludeFragments(true)
+            .setReturnsDeleteMarker(true);
     if (!name.versionId().equals(VersionNames.CURRENT)) {
       request.setVersionId(parseVersionId(name, bucket));
     }
     LookupResult page = lookUpObject(name, bucketRef, request.build());
+    if (page.getInfo().getIsDeleteMarker()) {
+      throw new AdminException(AdminException.NOT_FOUND, describeDeleteMarker(name));
+    }
     long size = page.getInfo().getSize();
     request.setRequiredVersion(page.getInfo().getVersion());
     Map<Long, List<Fragment>> fragmentsByExtentId = new LinkedHashMap<>();
@@ -90,6 +97,14 @@ final class ObjectLocator {
       lookUpObject(name, bucketRef, request.setIncludeFragments(false).build());
     }
     return new ObjectLocation(state, size, bucket.getHomeRegion(), extents);
+  }
+
+  private static String describeDeleteMarker(ObjectName name) {
+    return name.versionId().equals(VersionNames.CURRENT)
+        ? "The newest version of key=%s in bucket=%s is a delete marker. Earlier versions may still be stored; `homeward locate --version-id` finds each."
+            .formatted(name.key(), name.bucket())
+        : "versionId=%s of key=%s in bucket=%s is a delete marker, which has no bytes"
+            .formatted(name.versionId(), name.key(), name.bucket());
   }
 
   private static VersionId parseVersionId(ObjectName name, Bucket bucket) {

@@ -1,18 +1,30 @@
 package io.homeward.relocation;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The backlog and redundancy of all extents.
  *
- * @param backlogsByRegion lacks the regions whose backlog cannot be determined
+ * @param knownBacklogsByRegion of the shards and nodes that answered; lacks a region if none of the
+ *     shards that count its backlog did
+ * @param incompleteRegions those whose known backlog is only a lower bound
  * @param knownTotals of the shards that answered
  * @param isComplete whether all did
  */
 public record ReplicationStatus(
-    Map<String, Backlog> backlogsByRegion, Totals knownTotals, boolean isComplete) {
+    Map<String, Backlog> knownBacklogsByRegion,
+    Set<String> incompleteRegions,
+    Totals knownTotals,
+    boolean isComplete) {
+  /** Lacks the regions whose backlog cannot be determined exactly. */
+  public Map<String, Backlog> backlogsByRegion() {
+    return Maps.filterKeys(knownBacklogsByRegion, region -> !incompleteRegions.contains(region));
+  }
+
   /** Returns nothing if a shard did not answer. */
   public Optional<Totals> totals() {
     return isComplete ? Optional.of(knownTotals) : Optional.empty();

@@ -20,7 +20,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -36,6 +38,7 @@ final class ReplicationStatusCollector {
   private final RpcClient rpc;
   private final Map<Integer, CatalogStatistics> statisticsByShardId;
   private final ReplicaInspection inspection = new ReplicaInspection();
+  private final Set<String> incompleteRegions = new TreeSet<>();
 
   /** {@code statisticsByShardId} lacks the shards that did not answer. */
   ReplicationStatusCollector(
@@ -63,6 +66,7 @@ final class ReplicationStatusCollector {
             _ ->
                 new ReplicationStatus(
                     sumBacklogs(),
+                    incompleteRegions,
                     sumTotals(),
                     statisticsByShardId.size() == snapshot.getShards().size()));
   }
@@ -81,16 +85,20 @@ final class ReplicationStatusCollector {
     return backlogs;
   }
 
+  /** Adds {@code region} to {@code incompleteRegions} if the result is only a lower bound. */
   private Optional<Backlog> findBacklog(String region) {
     Backlog total = Backlog.EMPTY;
+    boolean hasAnswer = false;
     for (Shard shard : snapshot.getShards()) {
       if (shard.getHomeRegion().equals(region)) {
         continue;
       }
       CatalogStatistics statistics = statisticsByShardId.get(shard.getId());
       if (statistics == null) {
-        return Optional.empty();
+        incompleteRegions.add(region);
+        continue;
       }
+      hasAnswer = true;
       if (statistics.containsBacklogs(region)) {
         var sealed = statistics.getBacklogsOrThrow(region);
         total =
@@ -107,7 +115,7 @@ final class ReplicationStatusCollector {
         if (ExtentRows.getRegion(row).equals(region)) {
           if (listReplicas(row).stream()
               .noneMatch(replica -> inspection.isAnswered(ExtentRows.getId(row), replica))) {
-            return Optional.empty();
+            incompleteRegions.add(region);
           }
           long liveBytes = getOpenLiveBytes(row);
           if (liveBytes > 0) {
@@ -116,7 +124,7 @@ final class ReplicationStatusCollector {
         }
       }
     }
-    return Optional.of(total);
+    return hasAnswer || !incompleteRegions.contains(region) ? Optional.of(total) : Optional.empty();
   }
 
   private Totals sumTotals() {

@@ -2,6 +2,7 @@ package io.homeward.relocation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Sets;
 import io.homeward.cluster.view.ClusterSnapshot;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.common.Cancellable;
@@ -76,11 +77,14 @@ final class UncatalogedBytes {
   }
 
   ReplicationStatus addTo(ReplicationStatus status) {
-    Map<String, Backlog> backlogs = new TreeMap<>(status.backlogsByRegion());
-    backlogs.keySet().removeAll(unknownRegions);
+    Map<String, Backlog> backlogs = new TreeMap<>(status.knownBacklogsByRegion());
     backlogs.replaceAll(
         (region, backlog) -> backlog.add(backlogsByRegion.getOrDefault(region, Backlog.EMPTY)));
-    return new ReplicationStatus(backlogs, addCounts(status.knownTotals()), status.isComplete());
+    return new ReplicationStatus(
+        backlogs,
+        Sets.union(status.incompleteRegions(), unknownRegions),
+        addCounts(status.knownTotals()),
+        status.isComplete());
   }
 
   private Totals addCounts(Totals totals) {

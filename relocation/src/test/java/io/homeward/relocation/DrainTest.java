@@ -120,6 +120,8 @@ class DrainTest {
     assertThat(cluster.getStatus().backlogsByRegion().get(NEARBY).pendingBytes()).isEqualTo(1234);
     cluster.setDropFilter(DrainTest::crossesLink);
     assertThat(cluster.getStatus().backlogsByRegion()).containsOnlyKeys(HOME);
+    assertThat(cluster.getStatus().knownBacklogsByRegion().get(NEARBY).pendingBytes())
+        .isEqualTo(1000);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.homeward.cli.admin.TextTable.formatSize;
 import static io.homeward.cli.admin.TextTable.formatValue;
 
 import com.google.common.base.Joiner;
+import io.homeward.common.Units;
 import io.homeward.operations.api.AdminClient;
 import io.homeward.operations.api.ClusterStatus;
 import io.homeward.operations.api.SubscriberStatus;
@@ -11,6 +12,7 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
@@ -53,17 +55,35 @@ public final class StatusCommand extends QueryCommand<ClusterStatus> {
         .regions()
         .forEach(
             (name, region) -> {
-              Double oldestSeconds = region.oldestPendingSeconds();
+              List<ClusterStatus.NodeStatus> nodes =
+                  status.nodes().stream().filter(node -> node.region().equals(name)).toList();
+              Long minStoredBytes =
+                  nodes.stream()
+                      .map(ClusterStatus.NodeStatus::storedBytes)
+                      .filter(Objects::nonNull)
+                      .reduce(Long::sum)
+                      .orElse(null);
               table.addRow(
                   name,
                   region.isReachable() ? region.state() : "UNREACHABLE",
                   region.isHome(),
-                  formatSize(region.pendingBytes()),
-                  oldestSeconds == null ? null : Math.round(oldestSeconds) + " s",
-                  formatSize(region.storedBytes()),
+                  formatOrBound(region.pendingBytes(), region.minPendingBytes(), Units::formatSize),
+                  formatOrBound(
+                      region.oldestPendingSeconds(),
+                      region.minOldestPendingSeconds(),
+                      seconds -> Math.round(seconds) + " s"),
+                  formatOrBound(region.storedBytes(), minStoredBytes, Units::formatSize),
                   formatSize(region.freeBytes()));
             });
     table.print(output);
+  }
+
+  private static <T> @Nullable String formatOrBound(
+      @Nullable T value, @Nullable T lowerBound, Function<T, String> format) {
+    if (value != null) {
+      return format.apply(value);
+    }
+    return lowerBound == null ? null : ">= " + format.apply(lowerBound);
   }
 
   private static void printNodes(ClusterStatus status, PrintWriter output) {

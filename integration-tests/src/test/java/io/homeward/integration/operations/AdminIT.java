@@ -89,14 +89,18 @@ class AdminIT {
             .putObject(
                 request -> request.bucket("versioned").key("key"), RequestBody.fromString("abc"))
             .versionId();
-    client.deleteObject(request -> request.bucket("versioned").key("key"));
+    String markerId =
+        client.deleteObject(request -> request.bucket("versioned").key("key")).versionId();
 
     assertThat(CLUSTER.run("bucket", "usage", "versioned").output())
         .containsPattern("versioned +0 +1 +1 +3 ?B");
     JsonNode location =
         CLUSTER.run("locate", "versioned", "key", "--version-id", versionId, "--json").parseJson();
     assertThat(location.required("size").asLong()).isEqualTo(3);
-    assertFailure(CLUSTER.run("locate", "versioned", "key"), "key=key does not exist");
+    assertFailure(CLUSTER.run("locate", "versioned", "key"), "is a delete marker. Earlier");
+    assertFailure(
+        CLUSTER.run("locate", "versioned", "key", "--version-id", markerId),
+        "is a delete marker, which");
     assertFailure(
         CLUSTER.run("locate", "versioned", "key", "--version-id", "null"),
         "versionId=null does not exist");

@@ -28,12 +28,16 @@ public record ClusterStatus(
     List<String> warnings) {
 
   /**
-   * One region. A sum over its nodes is null unless all of them have answered.
+   * One region. {@code storedBytes} and {@code uploadedBytes} are null unless all of its nodes have
+   * answered.
    *
    * @param state ACTIVE or DRAINING
    * @param pendingBytes live bytes here that are not home yet, once each, with open extents
-   * @param copiedBytes the part of those that unfinished copies have already taken home
+   * @param minPendingBytes the part of those that is known while a shard or node does not answer
+   * @param minOldestPendingSeconds the age of the oldest of that part
+   * @param copiedBytes the part of the pending bytes that unfinished copies have already taken home
    * @param storedBytes written extent bytes on the region's disks, with all copies
+   * @param capacityBytes like {@code freeBytes}, of the nodes that have answered
    * @param uploadedBytes accepted by the gateways since their start
    * @param uploadedBytesByNode the terms of that sum, of the nodes that have answered
    */
@@ -42,6 +46,8 @@ public record ClusterStatus(
       boolean isHome,
       boolean isReachable,
       @Nullable Long pendingBytes,
+      @Nullable Long minPendingBytes,
+      @Nullable Double minOldestPendingSeconds,
       @Nullable Long copiedBytes,
       @Nullable Long storedBytes,
       @Nullable Long capacityBytes,
@@ -110,7 +116,7 @@ public record ClusterStatus(
   /**
    * One direction of the link between two regions.
    *
-   * @param isUp whether the two regions exchange messages; null if neither of them answered
+   * @param isUp whether the two regions exchange messages; null if too few of their nodes answered
    * @param path DETOUR if any sender takes one, otherwise DIRECT; null if no path is known to work
    * @param transitRegion the region that most of those senders cross
    * @param detourNodeCount the number of those senders

@@ -155,7 +155,7 @@ public final class AdminServer implements AutoCloseable {
             .filter(Semaphore::tryAcquire);
   }
 
-  private void sendReply(Channel channel, HttpReply reply) {
+  private void sendReply(Channel channel, AdminRequest request, HttpReply reply) {
     var response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
@@ -169,7 +169,8 @@ public final class AdminServer implements AutoCloseable {
         .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
         .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
         .set("x-content-type-options", "nosniff");
-    if (reply.statusCode() == AdminException.UNAUTHORIZED) {
+    // A browser opens its sign-in prompt for each challenge, and the console polls.
+    if (reply.statusCode() == AdminException.UNAUTHORIZED && !request.isFromScript()) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Homeward\"");
     }
     waitForClient(channel);
@@ -222,9 +223,12 @@ public final class AdminServer implements AutoCloseable {
               offersTls && context.pipeline().get(SslHandler.class) == null);
       Optional<HttpReply> health = router.answerHealthCheck(request);
       if (message.decoderResult().isFailure()) {
-        sendReply(channel, HttpReply.createText(AdminException.BAD_REQUEST, "Malformed request\n"));
+        sendReply(
+            channel,
+            request,
+            HttpReply.createText(AdminException.BAD_REQUEST, "Malformed request\n"));
       } else if (health.isPresent()) {
-        sendReply(channel, health.get());
+        sendReply(channel, request, health.get());
       } else {
         tryAcquirePermit(request)
             .ifPresentOrElse(
@@ -235,13 +239,15 @@ public final class AdminServer implements AutoCloseable {
                 () ->
                     sendReply(
                         channel,
+                        request,
                         HttpReply.createText(AdminException.UNAVAILABLE, "Too many requests\n")));
       }
     }
 
     private void answerRequest(Channel channel, AdminRequest request, Semaphore permits) {
       try {
-        sendReply(channel, router.handleRequest(request));
+        HttpReply reply = router.handleRequest(request);
+        sendReply(channel, request, request.isNavigation() ? reply.convertFailureToText() : reply);
       } finally {
         permits.release();
       }

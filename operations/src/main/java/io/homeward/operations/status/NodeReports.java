@@ -257,6 +257,8 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
       state =
           findAwaitingReplica(groupId)
               .map(found -> found.getValue().getState())
+              .filter(
+                  found -> !found.equals(State.AWAITING_VOTERS.name()) || !mayHaveLeader(groupId))
               .orElse("NO_LEADER");
     } else if (placement.getLeavingNodeIdsCount() > 0) {
       state = "MOVING";
@@ -286,16 +288,41 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
         voterCounts);
   }
 
+  /** Returns the voters of a group whose nodes have not answered. */
+  List<String> listSilentVoterNames(int groupId) {
+    return getNames(
+        getVoterNodeIds(groupId).stream().filter(id -> !states.containsKey(id)).toList());
+  }
+
+  /**
+   * Returns whether most voters are silent or followers. They can then have a leader that did not
+   * answer, although a replica that is cut off from them reports {@code AWAITING_VOTERS}.
+   */
+  private boolean mayHaveLeader(int groupId) {
+    List<Integer> voterIds = getVoterNodeIds(groupId);
+    long followerCount =
+        getReplicas(groupId).entrySet().stream()
+            .filter(replica -> voterIds.contains(replica.getKey()))
+            .filter(replica -> replica.getValue().getState().equals(State.FOLLOWER.name()))
+            .count();
+    return listSilentVoterNames(groupId).size() + followerCount > voterIds.size() / 2;
+  }
+
+  private List<Integer> getVoterNodeIds(int groupId) {
+    return snapshot.findPlacement(groupId).orElseThrow().getVoterNodeIdsList();
+  }
+
   /** Describes one direction of a link from the reports of the nodes at both of its ends. */
   public LinkStatus describeLink(String source, String target) {
     List<NodeStateResponse> senders = getStates(source);
-    if (senders.isEmpty() && getStates(target).isEmpty()) {
-      return new LinkStatus(source, target, null, null, null, 0, null, null, Map.of(), null, 0, 0);
-    }
     Double roundTripMillis =
         findRoundTripMillis(source, target)
             .or(() -> findRoundTripMillis(target, source))
             .orElse(null);
+    // A few nodes that do not reach the other region may be cut off from their own too.
+    if (roundTripMillis == null && !haveMostAnswered(source) && !haveMostAnswered(target)) {
+      return new LinkStatus(source, target, null, null, null, 0, null, null, Map.of(), null, 0, 0);
+    }
     if (senders.isEmpty() || roundTripMillis == null) {
       return new LinkStatus(
           source,
@@ -366,6 +393,10 @@ public record NodeReports(ClusterSnapshot snapshot, Map<Integer, NodeStateRespon
     return snapshot.getNodes(region).stream()
         .filter(node -> Arrays.stream(roles).anyMatch(node.getRolesList()::contains))
         .allMatch(node -> findState(node.getId()).isPresent());
+  }
+
+  private boolean haveMostAnswered(String region) {
+    return getStates(region).size() > snapshot.getNodes(region).size() / 2;
   }
 
   private Optional<Double> findRoundTripMillis(String source, String target) {

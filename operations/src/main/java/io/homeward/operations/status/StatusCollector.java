@@ -81,6 +81,8 @@ public final class StatusCollector {
         standbys,
         subscribers,
         Stream.of(
+                Warnings.listIsolationWarnings(
+                    reports, context.getNodeName(context.cluster().getNodeId())),
                 Warnings.listWarnings(
                     reports,
                     regions,
@@ -125,18 +127,26 @@ public final class StatusCollector {
 
   private RegionStatus describeRegion(String name) {
     Optional<Backlog> backlog = Optional.ofNullable(replication.backlogsByRegion().get(name));
+    Optional<Backlog> knownBacklog =
+        Optional.ofNullable(replication.knownBacklogsByRegion().get(name));
     return new RegionStatus(
         stripPrefix(snapshot.findRegion(name).orElseThrow().getState()),
         !snapshot.getShards(name).isEmpty(),
         !reports.getStates(name).isEmpty(),
         backlog.map(Backlog::pendingBytes).orElse(null),
+        knownBacklog.map(Backlog::pendingBytes).orElse(null),
+        knownBacklog.map(StatusCollector::getAgeSeconds).orElse(null),
         sumCopiedBytes(name),
         sumOverRegion(name, Role.ROLE_STORAGE, NodeStateResponse::getStoredBytes),
-        sumOverRegion(name, Role.ROLE_STORAGE, NodeStateResponse::getCapacityBytes),
-        sumOverRegion(name, Role.ROLE_STORAGE, NodeStateResponse::getFreeBytes),
-        backlog.map(known -> known.oldestAge().toMillis() / 1000.0).orElse(null),
+        sumOverAnswers(name, NodeStateResponse::getCapacityBytes),
+        sumOverAnswers(name, NodeStateResponse::getFreeBytes),
+        backlog.map(StatusCollector::getAgeSeconds).orElse(null),
         sumOverRegion(name, Role.ROLE_GATEWAY, NodeStateResponse::getUploadedBytes),
         reports.collectByNodeName(snapshot.getNodes(name), NodeStateResponse::getUploadedBytes));
+  }
+
+  private static double getAgeSeconds(Backlog backlog) {
+    return backlog.oldestAge().toMillis() / 1000.0;
   }
 
   /** The copies of a node that does not answer start again elsewhere, so they count for nothing. */
@@ -151,10 +161,13 @@ public final class StatusCollector {
   /** Returns null unless every node with {@code role} has answered. */
   private @Nullable Long sumOverRegion(
       String region, Role role, ToLongFunction<NodeStateResponse> getValue) {
+    return reports.haveAllAnswered(region, role) ? sumOverAnswers(region, getValue) : null;
+  }
+
+  /** Returns null if no node of {@code region} has answered. */
+  private @Nullable Long sumOverAnswers(String region, ToLongFunction<NodeStateResponse> getValue) {
     List<NodeStateResponse> states = reports.getStates(region);
-    return states.isEmpty() || !reports.haveAllAnswered(region, role)
-        ? null
-        : states.stream().mapToLong(getValue).sum();
+    return states.isEmpty() ? null : states.stream().mapToLong(getValue).sum();
   }
 
   private NodeStatus describeNode(Node node) {

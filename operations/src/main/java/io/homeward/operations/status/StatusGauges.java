@@ -14,8 +14,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Registers the status and the buckets' usage as gauges. An unknown figure has no gauge. */
@@ -48,14 +46,7 @@ public final class StatusGauges {
         "Extents with live bytes that only removed nodes had",
         Tags.empty(),
         status.lostExtentCount());
-    status
-        .regions()
-        .forEach(
-            (name, region) ->
-                gauges.addRegion(
-                    Tags.of("region", name),
-                    region,
-                    status.nodes().stream().filter(node -> node.region().equals(name)).toList()));
+    status.regions().forEach((name, region) -> gauges.addRegion(Tags.of("region", name), region));
     status.nodes().forEach(gauges::addNode);
     status.groups().forEach(gauges::addGroup);
     status.links().forEach(gauges::addLink);
@@ -161,7 +152,7 @@ public final class StatusGauges {
     }
   }
 
-  private void addRegion(Tags tags, RegionStatus region, List<NodeStatus> nodes) {
+  private void addRegion(Tags tags, RegionStatus region) {
     addFlag("region.reachable", "1 if a node of the region answered", tags, region.isReachable());
     add(
         "region.pending.bytes",
@@ -182,18 +173,12 @@ public final class StatusGauges {
         "region.free.bytes",
         "Free disk space of the region's nodes that answered",
         tags,
-        sumKnownValues(nodes, NodeStatus::freeBytes));
+        region.freeBytes());
     add(
         "region.capacity.bytes",
         "Disk capacity of the region's nodes that answered",
         tags,
-        sumKnownValues(nodes, NodeStatus::capacityBytes));
-  }
-
-  /** The alerts on disk space must work while a node is down. */
-  private static @Nullable Long sumKnownValues(
-      List<NodeStatus> nodes, Function<NodeStatus, @Nullable Long> getValue) {
-    return nodes.stream().map(getValue).filter(Objects::nonNull).reduce(Long::sum).orElse(null);
+        region.capacityBytes());
   }
 
   private void addGroup(GroupStatus group) {

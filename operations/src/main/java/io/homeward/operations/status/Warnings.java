@@ -13,6 +13,7 @@ import io.homeward.operations.online.RollingRestart;
 import io.homeward.protocol.cluster.Node;
 import io.homeward.relocation.ReplicationStatus.Totals;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,6 +66,7 @@ final class Warnings {
         .or(() -> describePendingRestarts(reports.snapshot()))
         .map(Warnings::describeUnfinishedRestart)
         .ifPresent(warnings::add);
+    Map<List<String>, List<Integer>> leaderlessIdsBySilentVoters = new LinkedHashMap<>();
     for (GroupStatus group : groups) {
       if (group.hasLostCommits()) {
         warnings.add(describeLostCommits(group));
@@ -83,14 +85,30 @@ final class Warnings {
                 ? describeIncompleteGroup(group)
                 : describeRemovedVoters(group, removedNames));
       } else if (group.leader() == null) {
-        warnings.add("Group %d has no reachable leader.".formatted(group.id()));
+        leaderlessIdsBySilentVoters
+            .computeIfAbsent(
+                reports.listSilentVoterNames(group.id()).stream().sorted().toList(),
+                _ -> new ArrayList<>())
+            .add(group.id());
       }
     }
+    leaderlessIdsBySilentVoters.forEach(
+        (nodeNames, groupIds) -> warnings.add(describeLeaderlessGroups(groupIds, nodeNames)));
     totals.map(Warnings::listExtentWarnings).ifPresent(warnings::addAll);
     if (!isAccessEnforced) {
       warnings.add("A revocation or bucket change has not reached every shard yet.");
     }
     return warnings;
+  }
+
+  /** A node cannot tell the failure of most other nodes from its own isolation. */
+  static List<String> listIsolationWarnings(NodeReports reports, String ownName) {
+    int nodeCount = reports.snapshot().getNodes().size();
+    return reports.states().size() > nodeCount / 2
+        ? List.of()
+        : List.of(
+            "This is the view of %s, which reaches only %d of %d nodes. If it is cut off, the others may be healthy: ask one of them before you act."
+                .formatted(ownName, reports.states().size(), nodeCount));
   }
 
   static List<String> listExtentWarnings(Totals totals) {
@@ -186,6 +204,17 @@ final class Warnings {
             link.to(),
             link.tcpPathCount(),
             link.tcpPathCount() + link.quicPathCount());
+  }
+
+  private static String describeLeaderlessGroups(List<Integer> groupIds, List<String> silentNames) {
+    String problem =
+        groupIds.size() == 1
+            ? "Group %d has no reachable leader.".formatted(groupIds.getFirst())
+            : "Groups %s have no reachable leader.".formatted(groupIds);
+    return silentNames.isEmpty()
+        ? problem
+        : "%s The voters %s do not answer: start them if they are stopped, or restore the network."
+            .formatted(problem, silentNames);
   }
 
   private static String describeIncompleteGroup(GroupStatus group) {

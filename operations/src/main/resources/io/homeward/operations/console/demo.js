@@ -16,9 +16,12 @@ let currentDemo = new AbortController();
 export function updateDemoRegions(status) {
   gateways = status.nodes.filter((node) => node.endpoint !== null);
   const regions = [...new Set(gateways.map((node) => node.region))];
-  const distantRegions = regions.filter((region) => !status.regions[region].is_home);
-  setOptions(form.elements.uploadRegion, regions, distantRegions[0]);
-  setOptions(form.elements.playRegion, regions, distantRegions[1]);
+  // The region of group 0, the cluster map, is the default home, which has the demo's bucket.
+  const getRank = (region) =>
+    Number(status.regions[region].is_home) + Number(region === status.groups[0].region);
+  const [first, second = first] = regions.toSorted((left, right) => getRank(left) - getRank(right));
+  setOptions(form.elements.uploadRegion, regions, first);
+  setOptions(form.elements.playRegion, regions, second);
   enableUpload();
 }
 

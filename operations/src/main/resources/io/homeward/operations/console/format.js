@@ -29,6 +29,11 @@ export function formatNumber(value, suffix = "") {
     : value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 }) + suffix;
 }
 
+/** Formats `value`, or `lowerBound` while `value` is unknown. */
+export function formatOrBound(format, value, lowerBound) {
+  return value === null && lowerBound !== null ? `≥ ${format(lowerBound)}` : format(value);
+}
+
 export function formatDuration(seconds) {
   if (seconds === null || seconds < 120) {
     return formatNumber(seconds, " s");

@@ -55,7 +55,8 @@ export async function refreshLocation(id, bucket, key) {
     (error) => ({ state: null, content: [createElement("p", "bad", error.message)] }),
   );
   if (latestQueries.get(id) === query) {
-    replaceContent(id, ...content);
+    const time = new Date().toLocaleString("en", { dateStyle: "medium", timeStyle: "medium" });
+    replaceContent(id, ...content, createElement("p", "muted", `As of ${time}`));
   }
   return state;
 }

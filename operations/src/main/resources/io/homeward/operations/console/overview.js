@@ -6,7 +6,13 @@ import {
   createTable,
   replaceContent,
 } from "./elements.js";
-import { formatBandwidth, formatBytes, formatDuration, formatNumber } from "./format.js";
+import {
+  formatBandwidth,
+  formatBytes,
+  formatDuration,
+  formatNumber,
+  formatOrBound,
+} from "./format.js";
 import {
   COUNTER_WINDOW_SECONDS,
   CounterSum,
@@ -39,7 +45,7 @@ function recordCounters(name, countsByNode) {
   return recordSample(name, counterSums.get(name).addCounts(countsByNode));
 }
 
-function describeDiskUse(usage) {
+function describeDiskUse(usage, suffix = "") {
   if (!usage.capacity_bytes) {
     return formatBytes(null);
   }
@@ -49,7 +55,7 @@ function describeDiskUse(usage) {
     optimum: 0,
     value: 1 - usage.free_bytes / usage.capacity_bytes,
   });
-  return createElement("span", "", `${formatBytes(usage.free_bytes)} free`, meter);
+  return createElement("span", "", `${formatBytes(usage.free_bytes)} free${suffix}`, meter);
 }
 
 /**
@@ -83,7 +89,16 @@ function formatDrainTime(seconds) {
 function describeRegion(name, status, uploads) {
   const region = status.regions[name];
   const backlog = recordSample(`backlog ${name}`, region.pending_bytes);
-  const freeSpace = recordSample(`free ${name}`, region.free_bytes);
+  const storageNodes = status.nodes.filter(
+    (node) => node.region === name && node.roles.includes("storage"),
+  );
+  const countedIds = storageNodes.filter((node) => node.free_bytes !== null).map((node) => node.id);
+  const diskSuffix =
+    countedIds.length < storageNodes.length
+      ? ` on ${countedIds.length} of ${storageNodes.length} nodes`
+      : "";
+  // Each set of nodes has its own history, so that a node's failure does not look like a write.
+  const freeSpace = recordSample(`free ${name} ${countedIds}`, region.free_bytes);
   const drainSeconds = estimateDrainSeconds(
     region,
     recordCounters(`sent ${name}`, collectBytesSentHome(name, status)),
@@ -108,13 +123,19 @@ function describeRegion(name, status, uploads) {
         "Latency p50 / p99",
         `${formatNumber(uploads?.p50_millis ?? null)} / ${formatNumber(uploads?.p99_millis ?? null, " ms")}`,
       ],
-      ["Backlog", formatBytes(region.pending_bytes)],
+      ["Backlog", formatOrBound(formatBytes, region.pending_bytes, region.min_pending_bytes)],
       [
         "Oldest pending",
-        formatDuration(region.pending_bytes === 0 ? null : region.oldest_pending_seconds),
+        region.min_pending_bytes === 0
+          ? formatDuration(null)
+          : formatOrBound(
+              formatDuration,
+              region.oldest_pending_seconds,
+              region.min_oldest_pending_seconds,
+            ),
       ],
       ["Time to drain", formatDrainTime(drainSeconds)],
-      ["Disks", describeDiskUse(region)],
+      ["Disks", describeDiskUse(region, diskSuffix)],
       [
         "Time until full",
         createElement(
@@ -188,15 +209,21 @@ function describeGroups(groups) {
   const availableCount = groups.filter((group) => group.leader !== null).length;
   const degradedCount = groups.filter((group) => group.state === "DEGRADED").length;
   const suffix = degradedCount > 0 ? `, ${degradedCount} of them short of a voter` : "";
-  return `${availableCount} of ${groups.length} consensus groups available${suffix}`;
+  const scope = availableCount < groups.length ? " from here" : "";
+  return `${availableCount} of ${groups.length} consensus groups available${scope}${suffix}`;
+}
+
+function describeNodeCounts(nodes) {
+  const countNodes = (health) => nodes.filter((node) => node.health === health).length;
+  const suffix = countNodes("UNKNOWN") > 0 ? `, ${countNodes("UNKNOWN")} unknown` : "";
+  return `${countNodes("ALIVE")} of ${nodes.length} nodes alive${suffix}`;
 }
 
 /** Shows the answers of /api/status and /api/uploads. */
 export function showOverview(status, uploads) {
-  const aliveCount = status.nodes.filter((node) => node.health === "ALIVE").length;
   replaceContent(
     "summary",
-    `${aliveCount} of ${status.nodes.length} nodes alive · ${describeGroups(status.groups)} · ` +
+    `${describeNodeCounts(status.nodes)} · ${describeGroups(status.groups)} · ` +
       `${formatNumber(status.under_replicated_extent_count)} under-replicated extents`,
   );
   replaceContent("warnings", ...status.warnings.map((text) => createElement("li", "", text)));
@@ -236,6 +263,7 @@ export function showOutage(error) {
   }
   document.body.classList.add("outdated");
   document.getElementById("sign-in").hidden = !error.isKeyUnconfirmed;
+  document.getElementById("sign-in-again").hidden = !error.isKeyRefused;
 }
 
 function showNodes(nodes, groups) {

@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.StringValue;
 import io.homeward.common.Channels;
+import io.homeward.common.FailureMessages;
 import io.homeward.common.MemoryExhaustion;
 import io.homeward.protocol.rpc.Hello;
 import io.homeward.protocol.rpc.Refusal;
@@ -114,7 +115,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     attempt.addListener(
         _ -> {
           if (!attempt.isSuccess()) {
-            eventLoop.execute(() -> close(String.valueOf(attempt.cause().getMessage())));
+            eventLoop.execute(() -> close(FailureMessages.describeFailure(attempt.cause())));
             return;
           }
           opened.pipeline().addLast(this);
@@ -442,6 +443,6 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     MemoryExhaustion.inspectFailure(cause);
-    context.executor().execute(() -> close(cause.toString()));
+    context.executor().execute(() -> close(FailureMessages.describeFailure(cause)));
   }
 }
