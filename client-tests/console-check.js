@@ -409,8 +409,8 @@ async function checkDrainTime(page) {
 }
 
 /**
- * The reads in a worker's window start together and end together, so a copy that fits into the
- * window shows no progress before its end. This one is four times as large as that window.
+ * The reads in a worker's window start together and end together. The link is so slow that the
+ * rest of the copy then lasts for several refreshes.
  */
 async function checkCopyProgress(page) {
   const hasProgress = async (response) => {
@@ -419,11 +419,11 @@ async function checkCopyProgress(page) {
     console.log(`pending_bytes=${region?.pending_bytes} copied_bytes=${region?.copied_bytes}`);
     return region?.copied_bytes > 0;
   };
-  runDevCommand("link", "usw", "sin", "--bandwidth", "10Mbps");
+  runDevCommand("link", "usw", "sin", "--bandwidth", "4Mbps");
   try {
     await Promise.all([
       page.waitForResponse(hasProgress),
-      writer.send(new PutObjectCommand({ Bucket, Key: "slow", Body: Buffer.alloc(128e6) })),
+      writer.send(new PutObjectCommand({ Bucket, Key: "slow", Body: Buffer.alloc(40e6) })),
     ]);
   } finally {
     runDevCommand("link", "usw", "sin", "--bandwidth", "1Gbps");

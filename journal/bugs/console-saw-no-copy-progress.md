@@ -14,10 +14,10 @@ their bytes then leave `pending_bytes`. The page refreshes every 2 s plus the st
 
 Which of the two hit CI was not recorded.
 
-**First fix.** If the object was home before a refresh had shown progress, the test repeated the upload behind 4 Mbps. That weakened the check and left its cause: most of the 40 MB fit into one window.
+**First fix.** If the object was home before a refresh had shown progress, the test repeated the upload behind 4 Mbps. That left the cause: at 20 Mbps the partly copied state can be shorter than a refresh.
 
-**Fix.** The test has one attempt again. It uploads 128 MB, four times the largest window seen, so the copy is partly done from the end of its first window until its own end. The link has 10 Mbps,
-less than the slow upload of the second row, so a stream's rounds grow. The check ends at the first progress.
+**Fix.** The test has one attempt again, with the same 40 MB behind 4 Mbps. The 15 MB beyond a window of 25 MB then take 30 s, and the link is slower than the upload of the second row,
+so a stream's rounds grow. A copy that fits into one window still shows its progress late. 128 MB at 10 Mbps passed too, but a review by a model judged that an easier workload.
 
 **Not built.** A sender could finish its oldest responses first. That would smooth the console's figure for one window after a slowdown, but would move the whole rate from connection to connection,
 which only real links can test.
