@@ -16,3 +16,6 @@ the restored copy, and had destroyed the only copy of those writes without conse
 **The fix was incomplete,** as another independent test by a model saw by reading. The bucket's new minimum number came from the counters of the two kept homes, and a standby's counter does not follow
 the versions that it copies. After a forced failover, the surviving writes were therefore all `CONFLICT`, and their numbers could be used again. The minimum is now computed as in a forced failover.
 `recoversFromASurvivingStandbyWhosePrimaryHadHigherNumbers` fails without that.
+
+That test then showed it on real processes, and once also with an unchanged home, probably because the counters were read before the skip that ends a resume. Such a bucket now starts above the number that
+the map has for its home (`CopyRolesTest.skipsTheLostNumbersOfAHomeThatHasYetToFinishItsResume`). A forced failover's skip of 2^51 was rejected there: each bucket would add it again, and 4,000 would use up all numbers.

@@ -131,6 +131,10 @@ record CopyRoles(
         // reached.
         nextNumber =
             StandbyFailover.computeMinimumNumber(map, bucket, nextNumber).orElse(nextNumber);
+      } else {
+        // The counters may be from before the skip that ends the home's resume.
+        long reachedNumber = HomeNumbers.getReachedNumber(map, primary.region());
+        nextNumber = Math.max(nextNumber, reachedNumber + 2 * HomeNumbers.MIN_SKIP);
       }
       settings.setMinimumNumber(Math.max(settings.getMinimumNumber(), nextNumber));
       HomeNumbers.recordNumber(map, primary.region(), settings.getMinimumNumber());

@@ -3,6 +3,8 @@ package io.homeward.cluster.bucket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.homeward.cluster.testing.TestMaps;
+import io.homeward.cluster.view.FeatureVersion;
+import io.homeward.cluster.view.HomeNumbers;
 import io.homeward.cluster.view.Standbys;
 import io.homeward.protocol.cluster.Bucket;
 import io.homeward.protocol.cluster.ClusterMap;
@@ -32,6 +34,25 @@ class CopyRolesTest {
 
     assertThat(CopyRoles.assignRoles(bucket.build(), primary, List.of(standby)))
         .contains(new CopyRoles(bucket.build(), primary, standby, /* isFrozen= */ true));
+  }
+
+  @Test
+  void skipsTheLostNumbersOfAHomeThatHasYetToFinishItsResume() {
+    ClusterMap.Builder map = TestMaps.createMapOfHomes(5, 1, "sin", "fra").toBuilder();
+    long reachedNumber = 1L << 51;
+    HomeNumbers.recordNumber(FeatureVersion.setLatest(map), "sin", reachedNumber);
+    Bucket.Builder bucket = map.getBuckets(0).toBuilder();
+    List<CopyState> shards = List.of(CopyState.newBuilder().setNextNumber(100).build());
+
+    new CopyRoles(
+            bucket.build(),
+            new BucketCopy(TestMaps.BUCKET_ID, "sin", shards),
+            new BucketCopy(STANDBY_ID, "fra", shards),
+            /* isFrozen= */ true)
+        .applyTo(map, bucket);
+
+    assertThat(bucket.getSettings().getMinimumNumber())
+        .isBetween(reachedNumber + HomeNumbers.MIN_SKIP, reachedNumber + 2 * HomeNumbers.MIN_SKIP);
   }
 
   @Test
