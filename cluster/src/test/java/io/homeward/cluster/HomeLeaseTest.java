@@ -214,7 +214,6 @@ class HomeLeaseTest {
   }
 
   @Test
-  @KnownBug(failureMessage = "nodes that serve a removed home")
   void stopsARemovedHomeThatWasCutOffDuringTheRise() {
     cluster = startCluster(FeatureVersion.V4, node -> node.getId() != 15, "fra");
     cluster.startNode(cluster.getSnapshot(1).getNode(15));

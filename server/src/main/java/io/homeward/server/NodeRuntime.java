@@ -229,6 +229,7 @@ public final class NodeRuntime implements AutoCloseable {
     var mapStore = new FileMapStore(config.dataDirectory().resolve(FileMapStore.FILE_NAME));
     var mapCopy = new MapCopy(mapStore, initialMap);
     directory.raiseFormatVersion(mapCopy.getSnapshot().featureVersion());
+    mapCopy.setPreparedVersion(directory.getFormatVersion());
     int loopCount = config.network().getEventLoopCount();
     EventLoops eventLoops = startLoops("loop", loopCount);
     // Their threads start with their first task, so a node without the index role has none of them.

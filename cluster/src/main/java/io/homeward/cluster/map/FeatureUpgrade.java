@@ -51,6 +51,7 @@ public final class FeatureUpgrade {
         (_, request) -> {
           if (request.getPreparedVersion() <= FeatureVersion.LATEST) {
             raiseFormatVersion.accept(request.getPreparedVersion());
+            copy.setPreparedVersion(request.getPreparedVersion());
           }
           return completedFuture(
               FeatureResponse.newBuilder().setSupportedVersion(FeatureVersion.LATEST).build());

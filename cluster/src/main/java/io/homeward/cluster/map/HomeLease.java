@@ -48,7 +48,7 @@ public final class HomeLease {
    */
   private static final Duration INITIAL_DURATION = Duration.ofSeconds(8);
 
-  /** Whether the home needs a lease according to {@code snapshot}. */
+  /** Whether the home needs a lease according to {@code snapshot}, once leases are enabled. */
   private record Requirement(ClusterSnapshot snapshot, boolean needsLease) {}
 
   private final String homeRegion;
@@ -102,7 +102,10 @@ public final class HomeLease {
       current = createRequirement(snapshot);
       requirement = current;
     }
-    return !current.needsLease() || !getRemainingDuration().isZero();
+    // A home that has agreed to the rise may have missed it, and been removed since.
+    boolean mayBeEnabled =
+        Math.max(snapshot.featureVersion(), copy.getPreparedVersion()) >= FeatureVersion.V5;
+    return !current.needsLease() || !mayBeEnabled || !getRemainingDuration().isZero();
   }
 
   Duration getRemainingDuration() {
@@ -211,8 +214,7 @@ public final class HomeLease {
   }
 
   private Requirement createRequirement(ClusterSnapshot snapshot) {
-    return new Requirement(
-        snapshot, settings.requiresHomeLease() && isEnabled(snapshot) && isRemovable(snapshot));
+    return new Requirement(snapshot, settings.requiresHomeLease() && isRemovable(snapshot));
   }
 
   /**

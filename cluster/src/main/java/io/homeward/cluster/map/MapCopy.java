@@ -39,6 +39,7 @@ public final class MapCopy implements PeerDirectory {
   private volatile ClusterSnapshot snapshot;
   private volatile long historyId;
   private volatile int startupVersion;
+  private volatile int preparedVersion;
   private volatile boolean hasLeaderContact;
   private volatile boolean hasLostCommits;
   private volatile @Nullable ClusterMap foundingMap;
@@ -80,6 +81,18 @@ public final class MapCopy implements PeerDirectory {
 
   void setStartupVersion(int version) {
     startupVersion = version;
+  }
+
+  /** Returns the feature version to which the cluster may have risen without this copy. */
+  int getPreparedVersion() {
+    return Math.max(preparedVersion, startupVersion);
+  }
+
+  /**
+   * Call it with the version that marks the data directory, before any peer learns of that mark.
+   */
+  public void setPreparedVersion(int version) {
+    preparedVersion = Math.max(preparedVersion, version);
   }
 
   /** Returns the version with which this node would restart. */
