@@ -59,3 +59,9 @@ A seed takes about 15 s.
 
 Witnesses and the consent to resume, which the model of consensus lacks; `shard import`; added nodes and regions; suspended versioning; master keys; feature versions below 5;
 flipped bits; and a restore in a cluster without a nearby region. After a restore of only some homes, a bucket of such a home may lack any bytes that `lost-keys` lists.
+
+## The earlier sequence stays
+
+An independent review by a model found the new sequence broader but less strict than the one that it replaced: it accepts whatever `lost-keys` lists after a forced failover, retries reads, and mostly has small clock offsets.
+So the earlier one still runs, unchanged, as `OneBucketOperatorSimulationTest`. Two exemptions of the new one are wider than their reasons: that for a once-detached standby outlasts its `resync`,
+and a failed failover to a frozen standby excuses all its writes.
