@@ -1,4 +1,4 @@
-# A standby keeps awaiting bytes from a purged copy (open)
+# A standby kept awaiting bytes from a purged copy
 
 **Found by** the seeded simulation of the operator's commands, in 1 of 200 seeds. It was not run on processes.
 
@@ -9,7 +9,6 @@ home is restored, so the standby takes over by force, and `resync` makes the res
 **Cause.** The restored rows await the purged copy's ranges. A backfill keeps a version's local state (`StandbyVersions.putVersion`), also if that is only an awaited row, and
 `StandbyRepair` examines only bytes in its own home. A planned failover allows awaited bytes, since it takes them for the primary's.
 
-**Not fixed.** No fix was built. A backfill should replace an awaited row whose fragments differ from the source's. That changes how a logged batch applies, so it needs a new field at feature version 5.
-Until then, remove and add a standby whose `awaited_bytes` stay above 0 after such a restore; that remedy is untested.
+**Fix.** The [redirection of a standby](standby-awaited-a-former-copy-forever.md) to its primary's bytes, which was built for another trigger of the same cause.
 
-**Test.** `StaleAwaitedRowSimulationTest`, marked `@KnownBug`.
+**Test.** `StaleAwaitedRowSimulationTest`, which fails without that fix.

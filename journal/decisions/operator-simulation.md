@@ -52,7 +52,7 @@ Each fix was taken out of a scratch copy. The failing seeds passed with the fix;
 
 ## Result
 
-Of seeds 1 to 200, 199 passed, and seed 179 showed the open bug. They ran 284 forced and 248 planned failovers, 429 moves, 116 restores and 321 removals of regions in the passing seeds, refused ones included.
+Of seeds 1 to 200, 199 passed, and seed 179 showed [a bug](../bugs/standby-kept-awaiting-a-purged-copy.md) that is now fixed. They ran 284 forced and 248 planned failovers, 429 moves, 116 restores and 321 removals of regions in the passing seeds, refused ones included.
 A seed takes about 15 s.
 
 ## Not covered

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.homeward.cluster.testing.TestMaps;
 import io.homeward.cluster.view.FeatureVersion;
 import io.homeward.storage.StorageMethods;
-import io.homeward.testkit.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +14,6 @@ class StaleAwaitedRowSimulationTest extends RestoreScenario {
   }
 
   @Test
-  @KnownBug(failureMessage = "keys that a planned failover has left unreadable")
   void copiesTheBytesAgainThatARestoredHomeAwaitedFromAPurgedCopy() {
     cluster.dropRules.add(
         message ->
