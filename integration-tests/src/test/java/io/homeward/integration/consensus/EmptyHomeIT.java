@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.homeward.integration.harness.TestCluster;
+import io.homeward.integration.operations.PeerClient;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,13 @@ class EmptyHomeIT {
   }
 
   private static void wipeSecondHome() {
+    // Until the map records a shard's first leader, that shard may start empty by itself.
+    waitUntil(
+        "the record of every shard's first leader",
+        () ->
+            assertThat(PeerClient.readStoredMap(CLUSTER, "sin-1").getShardsList())
+                .hasSize(4)
+                .allMatch(shard -> shard.getPlacement().getIsEstablished()));
     CLUSTER.kill("usw");
     CLUSTER.listNodeNames("usw").forEach(CLUSTER::wipe);
     CLUSTER.start("usw");

@@ -56,7 +56,7 @@ public final class PeerClient implements AutoCloseable {
     rpc.setHistoryGuard(new HistoryGuard(map::getHistoryId, Set.of()));
   }
 
-  static ClusterMap readStoredMap(TestCluster cluster, String nodeName) {
+  public static ClusterMap readStoredMap(TestCluster cluster, String nodeName) {
     return new FileMapStore(cluster.getDataDirectory(nodeName).resolve(FileMapStore.FILE_NAME))
         .loadMap()
         .orElseThrow();
